@@ -39,6 +39,11 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private static final Pattern TELLS_OF_OTHERS =
       Pattern.compile("INSERT|UPDATE|DELETE|MERGE|COPY|MOVE|LOCK|TRUNCATE");
 
+  /** Only a few notices of these levels follow a Query's last completion, such as its duration. */
+  private static final Set<String> OF_LOG = Set.of("LOG", "DEBUG");
+
+  private static final int MAX_HELD = 16;
+
   private static final Note LOST_STATE =
       new Note.Ended(
           "the statement may read state that was lost with this session's connection to"
@@ -578,10 +583,10 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
         return;
       }
     }
-    // PostgreSQL too gives the notices of a Query's commit before its completion.
-    if (message.type() != 'N' || !group.holdsWrite) {
-      releaseCompletion();
+    if (message.type() == 'N' && group.holdsWrite && passesBesideCompletion(message)) {
+      return;
     }
+    releaseCompletion();
     switch (message.type()) {
       case 'C' -> {
         String tag = FramedMessage.string(message.body());
@@ -626,6 +631,21 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       default -> {}
     }
     owner.tell(message);
+  }
+
+  /** Gives false if the notice is of a later statement, so that no completion need wait. */
+  private boolean passesBesideCompletion(FramedMessage notice) {
+    if (group.isClosing() || awaited.isEmpty()) {
+      // PostgreSQL too gives the notices of a Query's commit before its completion.
+      owner.tell(notice);
+      return true;
+    }
+    boolean mayFollowLast =
+        !held.isEmpty() && held.size() < MAX_HELD && OF_LOG.contains(notice.field('V'));
+    if (mayFollowLast) {
+      held.add(notice);
+    }
+    return mayFollowLast;
   }
 
   void releaseCompletion() {

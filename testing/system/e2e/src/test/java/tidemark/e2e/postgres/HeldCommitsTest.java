@@ -80,4 +80,19 @@ class HeldCommitsTest {
       assertTrue(replies.stream().noneMatch(it -> it.startsWith("C ")), replies::toString);
     }
   }
+
+  @Test
+  void norDoesOneOvertakeAnEarlierStatementsCompletion() throws Exception {
+    fronted.direct(
+        """
+        CREATE FUNCTION tell() RETURNS int LANGUAGE plpgsql
+          AS $$BEGIN RAISE LOG 'a'; RAISE NOTICE 'b'; RETURN 9; END$$
+        """);
+    try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      far.run("SET client_min_messages = log");
+      List<String> replies = far.run("DELETE FROM once; INSERT INTO once VALUES (tell())");
+      assertEquals(
+          List.of('C', 'N', 'N', 'C', 'Z'), replies.stream().map(it -> it.charAt(0)).toList());
+    }
+  }
 }
