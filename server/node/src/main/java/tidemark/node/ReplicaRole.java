@@ -157,7 +157,8 @@ public final class ReplicaRole {
                 new Listed(wiring.homeNodes(), wiring.isAlone())),
             wiring.scheduler(),
             wiring.metrics());
-    wiring.links().standFor(wiring, settings.url().primaryChoice()::reachedReign);
+    PrimaryChoice choice = settings.url().primaryChoice();
+    wiring.links().standFor(wiring, () -> choice.runningReign(settings.url().machine().nowNanos()));
     timelines.keep();
     offsetFile.keep(accord.offsets, wiring.scheduler().newWorkers("offset", 1));
     return opened;

@@ -46,10 +46,10 @@ final class AddressWatch implements AutoCloseable {
       Link link = Link.open(url);
       close();
       last = link;
-      url.primaryChoice().onReached(link.primary());
+      url.primaryChoice().onReached(link.primary(), url.machine().nowNanos());
     } catch (SQLException e) {
       LOG.debug("Cannot reach {}", url, e);
-      url.primaryChoice().onReached("");
+      url.primaryChoice().onReached("", url.machine().nowNanos());
       boolean isFull = String.valueOf(e.getSQLState()).startsWith("53");
       int patience = isFull ? PATIENCE_IF_FULL : 1;
       if (HostWatch.isRefusal(e)

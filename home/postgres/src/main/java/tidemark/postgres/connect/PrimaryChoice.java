@@ -64,6 +64,12 @@ public final class PrimaryChoice {
   /** Names are cached, so for a while a moved one may lead to either server. */
   private static final long DISPLACED_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+  /**
+   * The watch dials every second, but a dial of a silent server fails only after many more. This
+   * must stay below the 5 s after which caches take a running primary for an unfenced one.
+   */
+  private static final long RUNNING_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private record Dialled(String server, Reign reign, long nanos) {}
 
   /** The server is empty until it is known. */
@@ -111,6 +117,7 @@ public final class PrimaryChoice {
 
   private volatile String reachedServer = "";
   private volatile @Nullable Reign reachedReign;
+  private volatile long reachedNanos;
   private boolean hasLearned;
 
   /** What each host has said that runs, but refuses the watch's login or its query. */
@@ -273,16 +280,22 @@ public final class PrimaryChoice {
     return reachedServer;
   }
 
-  void onReached(String server) {
+  void onReached(String server, long nowNanos) {
     if (!server.equals(reachedServer)) {
       reachedReign = null;
     }
     reachedServer = server;
+    reachedNanos = nowNanos;
   }
 
   /** That of the {@link #reachedServer}; null until its {@link Seat} has been read. */
   public @Nullable Reign reachedReign() {
     return reachedReign;
+  }
+
+  /** The {@link #reachedReign}, but null once its server has been silent for a few seconds. */
+  public @Nullable Reign runningReign(long nowNanos) {
+    return nowNanos - reachedNanos < RUNNING_NANOS ? reachedReign : null;
   }
 
   synchronized void onSeat(Host host, Seat seat) {

@@ -2,7 +2,9 @@ package tidemark.postgres.connect;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tidemark.core.Scheduler.SECONDS;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -61,6 +63,18 @@ class PrimaryChoiceTest {
 
   private void assertUsed(Host host) {
     assertEquals(List.of(host), List.of(A, B).stream().filter(choice::allows).toList());
+  }
+
+  @Test
+  void aPrimaryWhoseDialHangsIsNotSaidToRun() {
+    Reign reign = new Reign(1, 1);
+    choice.onDialled(A, "a", reign, 0);
+    choice.onReached("a", 0);
+    choice.onSeat(A, Seat.NONE);
+    assertEquals(reign, choice.runningReign(2 * SECONDS));
+    assertNull(choice.runningReign(4 * SECONDS));
+    choice.onReached("a", 5 * SECONDS);
+    assertEquals(reign, choice.runningReign(5 * SECONDS));
   }
 
   @Test

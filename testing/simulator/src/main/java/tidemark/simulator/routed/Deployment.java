@@ -180,7 +180,7 @@ final class Deployment {
 
   private void startReplica(SimNode node, Mirrors mirrors) {
     PrimaryChoice choice = new PrimaryChoice();
-    var _ = new HomeStanding(node, node, choice::reachedReign);
+    var _ = new HomeStanding(node, node, () -> choice.runningReign(node.nowNanos()));
     BooleanSupplier hasRoom = () -> mirrors.hasRoom(node);
     PostgresUrl url = url(node, choice, () -> true);
     Consumer<Accord> serve =
