@@ -11,6 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Reign;
 import tidemark.core.Scheduler;
+import tidemark.net.Precedence.Kind;
 
 /**
  * The nodes of whichever of two homes a cache uses.
@@ -43,7 +44,7 @@ public final class HomeChoice extends ChangingPeers {
   /** A home's word that its primary has taken over, and when that first came. */
   private record Claim(Reign reign, long round) {}
 
-  /** What is to outlast a restart about the home that is not used, whose nodes have those names. */
+  /** What is to outlast a restart about a home that is not used, whose nodes have those names. */
   public record Memory(List<String> names, Precedence rival) {}
 
   private static final class Home {
@@ -78,7 +79,7 @@ public final class HomeChoice extends ChangingPeers {
     }
 
     boolean isLeft() {
-      return rival != null && rival.isAfterMove() && isOutranked();
+      return rival != null && rival.needsAdoption() && isOutranked();
     }
   }
 
@@ -100,7 +101,7 @@ public final class HomeChoice extends ChangingPeers {
     remember = keeper;
     for (Home home : List.of(first, second)) {
       if (earlier != null && !Collections.disjoint(earlier.names, home.givenNames)) {
-        home.rival = earlier.rival;
+        outrank(home, earlier.rival);
       }
     }
   }
@@ -189,8 +190,11 @@ public final class HomeChoice extends ChangingPeers {
       home.reign = home.reign != null && home.reign.follows(shown) ? home.reign : shown;
     }
     Precedence told = answer.rival();
-    if (told != null && (told.isAfterMove() || !home.equals(used))) {
-      home.rival = told.over(home.rival);
+    if (told != null && (told.needsAdoption() || !home.equals(used))) {
+      outrank(home, told);
+    } else if (told != null && shown != null && told.reign().adoption() > shown.adoption()) {
+      // A cache that started after the other home's adoption does not know that it has moved.
+      outrank(home, new Precedence(told.reign(), Kind.MOVED));
     }
     if (shown != null && answer.hasTakenOver() && !home.isLeft()) {
       // Other caches may have written there, whatever the other home has come to since.
@@ -223,7 +227,7 @@ public final class HomeChoice extends ChangingPeers {
       return;
     }
     if (home.reign != null) {
-      other.rival = new Precedence(home.reign, false).over(other.rival);
+      outrank(other, new Precedence(home.reign, Kind.AHEAD));
     }
     if (other.reign == null || !hasPrimary(other) || other.isOutranked()) {
       use(home);
@@ -266,7 +270,7 @@ public final class HomeChoice extends ChangingPeers {
         || heir.wasUsed
         || round - old.reachedRound > FENCED_ROUNDS
         || (running != null && running.adoption() != claim.reign.adoption())) {
-      leave(old, claim.reign);
+      outrank(old, new Precedence(claim.reign, Kind.MOVED));
       return true;
     }
     if (running == null || old.reachedRound - claim.round < UNFENCED_ROUNDS) {
@@ -276,13 +280,15 @@ public final class HomeChoice extends ChangingPeers {
         "The homes of {} and {} both have a primary. Run `tidemark postgres adopt` on the one to keep",
         old.givenNames,
         heir.givenNames);
-    leave(old, claim.reign);
-    leave(heir, running);
+    outrank(heir, new Precedence(running, Kind.TIED));
     return true;
   }
 
-  private static void leave(Home home, Reign successor) {
-    home.rival = new Precedence(successor, true).over(home.rival);
+  /** A tie binds both homes, though only one may have heard of it or still remember it. */
+  private void outrank(Home home, Precedence rival) {
+    for (Home bound : rival.kind() == Kind.TIED ? List.of(first, second) : List.of(home)) {
+      bound.rival = rival.over(bound.rival);
+    }
   }
 
   private void use(@Nullable Home home) {
@@ -291,13 +297,22 @@ public final class HomeChoice extends ChangingPeers {
     }
     if (home != null) {
       home.rival = null;
-      Home other = other(home);
-      if (other.rival != null) {
-        remember.accept(new Memory(other.givenNames, other.rival));
-      }
+    }
+    Home unused = home == null ? lastLeft() : other(home);
+    if (unused.rival != null) {
+      remember.accept(new Memory(unused.givenNames, unused.rival));
     }
     used = home;
     isContested = false;
+  }
+
+  /** Of two homes of which at least one has been left. */
+  private Home lastLeft() {
+    if (!first.isLeft() || !second.isLeft()) {
+      return first.isLeft() ? first : second;
+    }
+    Reign afterFirst = Objects.requireNonNull(first.rival).reign();
+    return Objects.requireNonNull(second.rival).reign().follows(afterFirst) ? second : first;
   }
 
   private boolean hasPrimary(Home home) {

@@ -27,7 +27,7 @@ class HomeChoiceTest {
   private @Nullable Reign original = new Reign(1, 1);
   private @Nullable Reign promoted;
   private SimNode first = startFirst();
-  private final SimNode second = startSecond();
+  private SimNode second = startSecond();
   private final SimNode cache = world.start("eu-1", "eu");
   private final HomeChoice running = start(cache);
 
@@ -143,6 +143,74 @@ class HomeChoiceTest {
     first.kill();
     promoted = new Reign(1, 2);
     assertFalse(comesToUse(running, second), "it has left the home that is in use");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoRestartsAfterIt(boolean doesTheFirstRemember) {
+    promoted = new Reign(1, 2);
+    world.runFor(10 * SECONDS);
+    cache.kill();
+    second.kill();
+    second = startSecond();
+    if (doesTheFirstRemember) {
+      disks.clear();
+    } else {
+      first.kill();
+    }
+    HomeChoice restarted = start(world.start("eu-1", "eu"));
+    assertFalse(comesToUse(restarted, second), "it uses the trial server");
+
+    first.kill();
+    first = startFirst();
+    original = new Reign(1, 1, 100);
+    assertTrue(comesToUse(restarted, first));
+  }
+
+  @Test
+  void norDoesACacheThatCanTellOnlyTheFirstOfIt() {
+    promoted = new Reign(1, 2);
+    world.runFor(2 * SECONDS);
+    world.links().cut((from, to) -> from.equals(cache.self()) && to.equals(second.self()));
+    HomeChoice later = start(world.start("eu-2", "eu"));
+    assertFalse(comesToUse(later, second), "it uses the trial server");
+
+    promoted = new Reign(1, 2, 100);
+    assertTrue(comesToUse(later, second));
+  }
+
+  @Test
+  void aCacheThatMissedTheAdoptionAfterATrialStopsNoOther() {
+    SimNode late = world.start("eu-2", "eu");
+    start(late);
+    promoted = new Reign(1, 2);
+    world.runFor(10 * SECONDS);
+    late.kill();
+    original = new Reign(1, 1, 100);
+    assertTrue(comesToUse(running, first));
+
+    HomeChoice restarted = start(world.start("eu-2", "eu"));
+    assertFalse(world.runUntil(() -> !uses(running, first), 20 * SECONDS));
+    assertTrue(uses(restarted, first));
+  }
+
+  @Test
+  void oneThatReachesOnlyTheSecondHearsOfTheMoveBackAndRemembersIt() {
+    first.kill();
+    promoted = new Reign(1, 2);
+    assertTrue(comesToUse(running, second));
+    world.runFor(SECONDS);
+    world.links().cut((from, to) -> from.name().equals("eu-1") && to.name().equals("db-1"));
+    original = new Reign(1, 3, 100);
+    first = startFirst();
+    SimNode other = world.start("eu-2", "eu");
+    assertTrue(comesToUse(start(other), first));
+    assertTrue(world.runUntil(() -> !uses(running, second), 20 * SECONDS));
+
+    List.of(cache, other, second).forEach(SimNode::kill);
+    world.runFor(SECONDS);
+    second = startSecond();
+    assertFalse(comesToUse(start(world.start("eu-1", "eu")), second), "it uses the abandoned home");
   }
 
   @Test

@@ -3,7 +3,10 @@ package tidemark.node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -11,6 +14,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,12 +27,11 @@ import tidemark.net.Precedence;
 final class HomeFile {
   private static final Logger LOG = LoggerFactory.getLogger(HomeFile.class);
   private static final String FORM = "%s %s system %s timeline %s adoption %s\n";
-  private static final String LEFT = "left for";
-  private static final String WAITING = "waiting behind";
+  private static final Map<String, Precedence.Kind> KINDS =
+      Arrays.stream(Precedence.Kind.values())
+          .collect(Collectors.toUnmodifiableMap(HomeFile::words, kind -> kind));
   private static final Pattern LINE =
-      Pattern.compile(
-          FORM.formatted(
-              "(\\S+)", "(" + LEFT + "|" + WAITING + ")", "(-?\\d+)", "(\\d+)", "(\\d+)"));
+      Pattern.compile(FORM.formatted("(\\S+)", "([a-z ]+)", "(-?\\d+)", "(\\d+)", "(\\d+)"));
 
   /** A stuck disk must not keep the cache from starting. */
   private static final long READ_SECONDS = 10;
@@ -59,7 +62,7 @@ final class HomeFile {
   private Optional<HomeChoice.Memory> read() {
     try {
       Matcher line = LINE.matcher(Files.readString(file));
-      if (!line.matches()) {
+      if (!line.matches() || !KINDS.containsKey(line.group(2))) {
         throw new IOException("it is damaged");
       }
       Reign reign =
@@ -70,7 +73,7 @@ final class HomeFile {
       return Optional.of(
           new HomeChoice.Memory(
               List.of(line.group(1).split(",", -1)),
-              new Precedence(reign, line.group(2).equals(LEFT))));
+              new Precedence(reign, Objects.requireNonNull(KINDS.get(line.group(2))))));
     } catch (IOException | NumberFormatException e) {
       if (Files.exists(file)) {
         LOG.error(
@@ -78,6 +81,14 @@ final class HomeFile {
       }
       return Optional.empty();
     }
+  }
+
+  private static String words(Precedence.Kind kind) {
+    return switch (kind) {
+      case AHEAD -> "waiting behind";
+      case MOVED -> "left for";
+      case TIED -> "tied with";
+    };
   }
 
   private void maybeWrite() {
@@ -91,7 +102,7 @@ final class HomeFile {
           file,
           FORM.formatted(
               String.join(",", memory.names()),
-              memory.rival().isAfterMove() ? LEFT : WAITING,
+              words(memory.rival().kind()),
               reign.system(),
               reign.timeline(),
               reign.adoption()));
