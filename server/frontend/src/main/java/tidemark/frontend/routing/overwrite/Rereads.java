@@ -18,6 +18,16 @@ final class Rereads {
   private static final int MAX_READS = 64;
   private static final int MAX_BYTES = 256 << 10;
 
+  /** What a read that could have shown a row has to give, to count for one that a list has lost. */
+  enum Demand {
+    /** An empty answer does not count, since the row may only fail a condition. */
+    ROW,
+    /** It counts if the read names the row's key. */
+    KEY,
+    /** It counts in any case, as it is all that a retry can have of a row that has gone. */
+    RETRY
+  }
+
   /** Its words are read only when a write asks. */
   static final class Reread {
     final long number;
@@ -161,21 +171,14 @@ final class Rereads {
 
   /** The last after a number that has read, of some rows, the columns of a miss. */
   @Nullable Reread lastOf(Miss miss, Map<String, Set<Object>> rows, long after) {
-    return lastOf(miss, rows, after, /* mayBeEmpty= */ true);
+    return lastOf(miss, rows, after, Demand.KEY);
   }
 
-  /**
-   * The same.
-   *
-   * @param mayBeEmpty whether finding nothing counts, though the row may only fail a condition
-   */
-  @Nullable Reread lastOf(
-      Miss miss, Map<String, Set<Object>> rows, long after, boolean mayBeEmpty) {
+  @Nullable Reread lastOf(Miss miss, Map<String, Set<Object>> rows, long after, Demand demand) {
     return newestFirst.stream()
         .takeWhile(read -> read.number > after && !rows.isEmpty())
         .filter(
-            read ->
-                mayHave(read.tables, miss.table()) && covers(read, miss, rows, after, mayBeEmpty))
+            read -> mayHave(read.tables, miss.table()) && covers(read, miss, rows, after, demand))
         .findFirst()
         .orElse(null);
   }
@@ -201,7 +204,7 @@ final class Rereads {
   }
 
   private boolean covers(
-      Reread read, Miss miss, Map<String, Set<Object>> rows, long after, boolean mayBeEmpty) {
+      Reread read, Miss miss, Map<String, Set<Object>> rows, long after, Demand demand) {
     Layout table = miss.table();
     Operands operands = read.asked.operands(routing);
     Reading reading =
@@ -224,10 +227,15 @@ final class Rereads {
     if (!selected.isEmpty() && Conditions.isWithin(rows, selected)) {
       // A page of a list may lack the row, and so may another tenant's list.
       boolean isWhole =
-          !miss.mayHaveLostRow() && !reading.isAbridged() && read.settingsSince <= after;
+          read.settingsSince <= after
+              && (miss.mayHaveLostRow()
+                  ? demand == Demand.RETRY
+                      && (read.foundNothing
+                          || (!reading.isAbridged() && !table.isKeyedBy(miss.rows())))
+                  : !reading.isAbridged());
       boolean isOfThatRow =
           table.isOneRow(selected)
-              && (mayBeEmpty
+              && (demand != Demand.ROW
                   || !read.foundNothing
                   || !miss.mayHaveLostRow()
                   || reading.selectsOnlyByKey());

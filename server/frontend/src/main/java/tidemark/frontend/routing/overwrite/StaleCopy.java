@@ -137,8 +137,11 @@ final class StaleCopy {
     Stage now = rowRefusedNanos != null && stage == Stage.HELD ? Stage.REFUSED : stage;
     long sinceNanos = now == stage ? stageNanos : Objects.requireNonNull(rowRefusedNanos);
     // An empty answer is all that an insert, or a retry, can have of a row that has gone.
-    boolean mayBeEmpty = stage != Stage.HELD || write.kind() != Overwrite.Kind.UPDATE;
-    Rereads.Reread ofWritten = rereads.lastOf(seenBy(write), write.rows(), lastRead, mayBeEmpty);
+    Rereads.Demand demand =
+        stage == Stage.HELD && write.kind() != Overwrite.Kind.UPDATE
+            ? Rereads.Demand.KEY
+            : demand();
+    Rereads.Reread ofWritten = rereads.lastOf(seenBy(write), write.rows(), lastRead, demand);
     if (ofWritten != null && stage != Stage.GONE && stage != Stage.READ_AGAIN) {
       now = rowRefusedNanos == null ? afterRead : Stage.GONE;
       sinceNanos = ofWritten.nanos;
@@ -178,6 +181,13 @@ final class StaleCopy {
             && miss.table().isKeyedBy(miss.rows())
             && mayHaveItsKey(write.rows())
         : miss.isSingledOutBy(write.rows());
+  }
+
+  private Rereads.Demand demand() {
+    if (stage == Stage.HELD) {
+      return Rereads.Demand.ROW;
+    }
+    return stage == Stage.REFUSED && !awaitsLostRow() ? Rereads.Demand.RETRY : Rereads.Demand.KEY;
   }
 
   private boolean awaitsLostRow() {
@@ -233,7 +243,7 @@ final class StaleCopy {
         && asking.hasReadAfter(lastRead, miss.table())) {
       onReadAgain(asking.nanos);
     } else {
-      Rereads.Reread again = rereads.lastOf(miss, miss.rows(), lastRead, stage != Stage.HELD);
+      Rereads.Reread again = rereads.lastOf(miss, miss.rows(), lastRead, demand());
       if (again != null) {
         onReadAgain(again.nanos);
       }

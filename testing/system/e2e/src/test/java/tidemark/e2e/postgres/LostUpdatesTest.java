@@ -1108,6 +1108,19 @@ class LostUpdatesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"total", "id, total"})
+  void soCanOneThatSeeksItByAnotherColumn(String columns) throws Exception {
+    String read = "SELECT " + columns + " FROM @ WHERE owner = 'o1'";
+    String insert = "INSERT INTO @ (id, owner, total) VALUES (1, 'o1', 1)";
+    String upsert = insert + " ON CONFLICT (id) DO UPDATE SET total = 1";
+    try (Shop shop = new Shop()) {
+      shop.readStaleAlone(read, REMOVE, Form.QUERIES);
+      assertEquals("40001", shop.errorsOf(upsert));
+      assertEquals("", shop.errorsOf(List.of(read + " FOR UPDATE", upsert), Form.QUERIES));
+    }
+  }
+
   @Test
   void butAWorkerThatHasPolledAgainCanClaimAndAddJobs() throws Exception {
     try (Shop shop = new Shop()) {
