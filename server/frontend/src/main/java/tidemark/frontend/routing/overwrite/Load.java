@@ -30,6 +30,7 @@ import tidemark.sql.imprint.Targets;
 final class Load {
   private static final long RETRY_NANOS = 250 * Scheduler.MILLIS;
   private static final int ENTRY_BYTES = 512;
+  private static final int MAX_SPARE_QUESTION_BYTES = 8 << 10;
 
   /** How long before a commit a second look has to leave, if it is not to see that commit. */
   static final long HEAD_START_NANOS = 20 * Scheduler.MILLIS;
@@ -56,6 +57,9 @@ final class Load {
   private final Rereads rereads;
   private Rereads.@Nullable Asking asking;
   private long askedBytes;
+
+  /** Whether it had no room for its answer, so that only a retry can replace it by asking again. */
+  private boolean lacksAnswer;
 
   /** Null once its layouts are all that it needs of its catalog. */
   private @Nullable Targets targets;
@@ -95,13 +99,14 @@ final class Load {
   /** Set if the log has shown that no migration is among what it may have missed. */
   private boolean sawAllColumns;
 
-  /** Without room it keeps only its tables, and misses whatever is written to them. */
+  /** Without room it keeps no answer, and misses whatever is written to its tables. */
   Load(RoutedSession client, Rereads rereads, Given given, long number, boolean hasRoom) {
     this(client, rereads, given.shape(), given.tables(), given.gap(), number);
     targets = given.targets();
     unmirrored = given.unmirrored();
-    if (hasRoom) {
-      this.given = given;
+    this.given = hasRoom ? given : null;
+    lacksAnswer = !hasRoom;
+    if (hasRoom || given.asked().heldBytes() <= MAX_SPARE_QUESTION_BYTES) {
       asking = rereads.watch(given.asked());
       askedBytes = given.asked().heldBytes();
     }
@@ -158,7 +163,7 @@ final class Load {
     if (copies == null && layouts().stream().allMatch(this::wasAskedAgainOf)) {
       return List.of();
     }
-    copies().forEach(copy -> copy.follow(asking, rereads));
+    copies().forEach(copy -> copy.follow(asking(), rereads));
     forgetWhatIsGone();
     return copies().stream()
         .filter(StaleCopy::belongsInSummary)
@@ -186,7 +191,11 @@ final class Load {
   }
 
   private boolean wasAskedAgainOf(Layout table) {
-    return asking != null && asking.hasReadAfter(number, table);
+    return !lacksAnswer && wasAskedAfter(number, table);
+  }
+
+  boolean wasAskedAfter(long read, Layout table) {
+    return asking != null && asking.hasReadAfter(read, table);
   }
 
   /** Has one that had no room stand for a later read too, if it can. */
@@ -200,6 +209,9 @@ final class Load {
     }
     if (!tables.containsAll(later.tables())) {
       tables = Stream.concat(tables.stream(), later.tables().stream()).distinct().toList();
+    }
+    if (asking != null && !asking.isOf(later.asked())) {
+      forgetQuestion();
     }
     gap = gap.and(later.gap());
     readNanos = routing.nowNanos();
@@ -244,7 +256,7 @@ final class Load {
   }
 
   Rereads.@Nullable Asking asking() {
-    return asking;
+    return lacksAnswer ? null : asking;
   }
 
   /** Before it is settled, these are of what it may have missed. */
@@ -581,6 +593,10 @@ final class Load {
     isWanted = false;
     newer = null;
     settleAsFresh();
+    forgetQuestion();
+  }
+
+  private void forgetQuestion() {
     if (asking != null) {
       rereads.release(asking);
       asking = null;

@@ -79,6 +79,10 @@ final class Rereads {
       this.question = question;
     }
 
+    boolean isOf(Asked asked) {
+      return question.equals(asked.question());
+    }
+
     boolean hadOtherSettingsThan(long earlier) {
       return settingsSince > earlier;
     }

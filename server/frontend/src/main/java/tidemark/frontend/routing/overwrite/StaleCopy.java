@@ -128,6 +128,9 @@ final class StaleCopy {
   boolean stillForbids(Overwrite write, Load load, Rereads rereads, long nowNanos) {
     Rereads.Asking asking = load.asking();
     follow(asking, rereads);
+    if (told != null && asking == null && load.wasAskedAfter(readBeforeRefusal, miss.table())) {
+      stage = Stage.GONE;
+    }
     // A client that writes without reading would otherwise be refused for each row of the table.
     if (told != null && !miss.hasKeysOfLog() && !repeatsRefused(write, rereads)) {
       stage = rereads.lastOf(seenBy(write), told, readBeforeRefusal) == null ? Stage.GONE : stage;

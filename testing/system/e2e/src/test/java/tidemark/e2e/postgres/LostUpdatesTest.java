@@ -1403,6 +1403,16 @@ class LostUpdatesTest {
     }
   }
 
+  @Test
+  void butAJobThatReadsItsHugeListAgainFailsOnlyOnce() throws Exception {
+    String save = "UPDATE @_many SET n = 11 WHERE id = ";
+    try (Shop shop = new Shop()) {
+      String list = readMegabytesStale(shop, 3_000, 2);
+      assertEquals("40001", shop.errorsOf(save + 1));
+      assertEquals("", shop.errorsOf(List.of(list, save + 1, save + 2), Form.QUERIES));
+    }
+  }
+
   @KnownBug(failsWith = "the second row ==> expected: <40001> but was: <>")
   void norIfThousandsOfRowsHadChanged() throws Exception {
     try (Shop shop = new Shop()) {
@@ -1422,7 +1432,8 @@ class LostUpdatesTest {
     readMegabytesStale(shop, 800, 2);
   }
 
-  private static void readMegabytesStale(Shop shop, int rows, int changed) throws Exception {
+  /** Gives the query as it was sent. */
+  private static String readMegabytesStale(Shop shop, int rows, int changed) throws Exception {
     shop.home.run(
         shop.sql(
             "CREATE TABLE @_many (id int PRIMARY KEY, n int, body text); INSERT INTO @_many SELECT g, 0, repeat('x', 1500) FROM generate_series(1, %d) g"
@@ -1431,6 +1442,7 @@ class LostUpdatesTest {
     String all = "SELECT * FROM @_many ORDER BY id";
     shop.readStaleAlone(all, "UPDATE @_many SET n = n + 10 WHERE id <= " + changed, Form.QUERIES);
     shop.awaitLocal(shop.sql(all), Form.QUERIES);
+    return shop.lastRead;
   }
 
   private static void saveTwoWithRetries(Shop shop) throws IOException {
@@ -1997,6 +2009,7 @@ class LostUpdatesTest {
     private final String table;
     private String reset;
     private int reads;
+    private String lastRead = "";
 
     Shop() throws IOException {
       this(tablesTaken.getAndIncrement());
@@ -2032,6 +2045,7 @@ class LostUpdatesTest {
               .replace("words", "words" + reads);
       assertEquals("", errorsIn(home.run(sql(reset))));
       awaitLocal(sql, form);
+      lastRead = sql;
       return sql;
     }
 
