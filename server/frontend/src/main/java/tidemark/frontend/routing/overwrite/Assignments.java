@@ -116,6 +116,9 @@ final class Assignments {
     }
     List<Lexemes> given = withoutExcluded(value);
     given.forEach(each -> prints.addAll(operands.printsIn(each, column.type())));
+    if (given.stream().allMatch(Assignments::isOffsetFromClock)) {
+      prints.remove(Prints.UNREAD);
+    }
     if (column.isStamp()
         && given.stream()
             .allMatch(time -> isOfClock(time) || operands.isPresentTime(time, column.type()))) {
@@ -134,6 +137,12 @@ final class Assignments {
   private static boolean isOfClock(Lexemes time) {
     return time.all().stream().anyMatch(word -> CLOCKS.contains(word.keyword()))
         && time.all().stream().noneMatch(Assignments::mayBeTime);
+  }
+
+  /** Such as {@code now() + interval '1 minute'}, which is no spelling of a time that was read. */
+  private static boolean isOffsetFromClock(Lexemes time) {
+    Lexemes clock = time.until(0, Set.of("+", "-"));
+    return clock.size() < time.size() && isOfClock(clock);
   }
 
   /** The name of a zone is none. */

@@ -793,6 +793,16 @@ class LostUpdatesTest {
     }
   }
 
+  @Test
+  void anOffsetFromTheClockIsNoSuchValue() throws Exception {
+    String renew = "UPDATE @_doc SET v = now() + interval '30 seconds' WHERE id = 1";
+    try (Shop shop = new Shop()) {
+      readStaleDocument(shop, "timestamptz", "'2030-01-01'");
+      assertEquals("40001", shop.errorsOf(renew));
+      assertEquals("", shop.errorsOf(List.of(DOCUMENT, renew), Form.QUERIES), "the retry");
+    }
+  }
+
   @KnownBug(failsWith = "respelled ==> expected: <40001> but was: <>")
   void norWithAnotherSpellingOfThat() throws Exception {
     String save = "UPDATE @_doc SET v = '10.0.0.1%s' WHERE id = 1";
