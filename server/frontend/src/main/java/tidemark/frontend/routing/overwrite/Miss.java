@@ -129,7 +129,9 @@ record Miss(
   /** A list that is read again then leaves the client with its first copy of that row. */
   boolean mayHaveLostRow() {
     return kind == Kind.VANISHED
-        && (table().isKeyedBy(rows) || (inserts == Inserts.ALL && !stale.isEmpty()));
+        && (table().isKeyedBy(rows)
+            || covered != null
+            || (inserts == Inserts.ALL && !stale.isEmpty()));
   }
 
   /** Whether some values single out a row that the client knows by them. */

@@ -82,9 +82,16 @@ final class Misses {
           }
         });
     after.values().forEach(rows -> found.add(appeared(valuesOf(rows.rows().getFirst()), old)));
-    return found.size() <= MAX_ROWS
-        ? found
-        : List.of(Miss.covering(found, Miss.Kind.MANY, reading, mostInserts(found)));
+    return found.size() <= MAX_ROWS ? found : sumUp(found);
+  }
+
+  /** The rows that have left also stay apart, since the same query will not replace those. */
+  private List<Miss> sumUp(List<Miss> all) {
+    Miss many = Miss.covering(all, Miss.Kind.MANY, reading, mostInserts(all));
+    List<Miss> lost = all.stream().filter(Miss::mayHaveLostRow).toList();
+    return lost.isEmpty()
+        ? List.of(many)
+        : List.of(many, Miss.covering(lost, Miss.Kind.VANISHED, reading, mostInserts(lost)));
   }
 
   /** For a difference that no key accounts for. */

@@ -1039,6 +1039,20 @@ class LostUpdatesTest {
     saveAfterTheSameQuery("SELECT * FROM @ WHERE note = ''", TAKE, "SELECT");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {70, 700})
+  void norOneThatHasLostManyRows(int lost) throws Exception {
+    String take = TAKE.replace("id = 1", "id <= " + lost);
+    try (Shop shop = new Shop()) {
+      shop.reset += "; INSERT INTO @ SELECT g, 'o' || g, 0, 1, '' FROM generate_series(4, 800) g";
+      String poll =
+          readStaleAndAgain(shop, "SELECT id, total FROM @ WHERE note = ''", take, "SELECT");
+      assertEquals("", shop.errorsOf("UPDATE @ SET total = 1 WHERE id = 800"));
+      assertEquals("40001", shop.errorsOf(SAVE));
+      assertEquals("", shop.errorsOf(List.of(poll, SAVE), Form.QUERIES), "the retry");
+    }
+  }
+
   @Test
   void norDoesSuchAListWithoutKeys() throws Exception {
     saveAfterTheSameQuery("SELECT owner, total FROM @ WHERE note = ''", TAKE, "SELECT");
