@@ -136,9 +136,12 @@ record Miss(
 
   /** Whether some values single out a row that the client knows by them. */
   boolean isSingledOutBy(Map<String, Set<Object>> values) {
+    // A write that only repeats the query's conditions finds no row that has left its answer.
+    boolean repeatsQuery = values.keySet().containsAll(reading.selected().keySet());
     return table().isKeyedBy(values)
         || values.keySet().stream()
-            .anyMatch(column -> rows.containsKey(column) && !reading.tested().contains(column));
+            .filter(rows::containsKey)
+            .anyMatch(column -> !repeatsQuery || !reading.filtered().contains(column));
   }
 
   Layout table() {

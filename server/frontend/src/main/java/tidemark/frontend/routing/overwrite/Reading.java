@@ -26,6 +26,7 @@ import tidemark.sql.syntax.Lexemes;
  * @param selected the values to which its {@code WHERE} confines the table's rows
  * @param named the columns that it may read
  * @param tested those by which it may choose or sort its rows
+ * @param filtered those by which it may choose them
  */
 record Reading(
     Layout table,
@@ -35,7 +36,8 @@ record Reading(
     boolean onlyCounts,
     Map<String, Set<Object>> selected,
     Set<String> named,
-    Set<String> tested) {
+    Set<String> tested,
+    Set<String> filtered) {
 
   private static final Set<String> BEFORE_RELATION = Set.of("from", "join", "only", ",", "(");
   private static final Set<String> TOTALS = Set.of("count", "sum", "avg", "min", "max");
@@ -60,6 +62,7 @@ record Reading(
         /* isAbridged= */ false,
         /* onlyCounts= */ false,
         Map.of(),
+        table.columns().keySet(),
         table.columns().keySet(),
         table.columns().keySet());
   }
@@ -102,7 +105,10 @@ record Reading(
             && query.until(1, Set.of("from")).splitAt(",").size() == 1;
     Lexemes afterItems = Words.from(query, Words.find(query, 0, Set.of("from")));
     Set<String> tested = isFlat ? columnsIn(afterItems, table, aliases) : named;
-    return new Reading(table, tellsRows, isSorted, isAbridged, onlyCounts, selected, named, tested);
+    Set<String> filtered =
+        isFlat ? columnsIn(afterItems.until(0, Set.of("order")), table, aliases) : named;
+    return new Reading(
+        table, tellsRows, isSorted, isAbridged, onlyCounts, selected, named, tested, filtered);
   }
 
   /** Whether it shows each row with one of some keys, for as long as that row exists. */

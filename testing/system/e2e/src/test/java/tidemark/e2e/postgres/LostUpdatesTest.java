@@ -1089,10 +1089,25 @@ class LostUpdatesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "note = '' ORDER BY owner",
+        "total < 5 ORDER BY owner",
+        "note = '' AND owner = 'o1'"
+      })
+  void norIfThePollSortsOrSelectsByThatColumn(String conditions) throws Exception {
+    saveByOwnerAfterPollsOf(conditions);
+  }
+
   @KnownBug(failsWith = "the save ==> expected: <40001> but was: <>")
-  void norIfThePollSortsByThatColumn() throws Exception {
+  void norIfThatIsItsOnlyEquality() throws Exception {
+    saveByOwnerAfterPollsOf("total < 5 AND owner = 'o1'");
+  }
+
+  private static void saveByOwnerAfterPollsOf(String conditions) throws Exception {
     try (Shop shop = new Shop()) {
-      readStaleAndAgain(shop, "SELECT * FROM @ WHERE note = '' ORDER BY owner", TAKE, "SELECT");
+      readStaleAndAgain(shop, "SELECT * FROM @ WHERE " + conditions, TAKE, "SELECT");
       assertEquals("40001", shop.errorsOf("UPDATE @ SET total = 1 WHERE owner = 'o1'"), "the save");
     }
   }
