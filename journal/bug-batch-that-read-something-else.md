@@ -12,4 +12,4 @@
 
 **Open.** The log names no keys after a bulk change, over 2,000 changes, or a row that was written twice within one seal. Nor does it if the key has a timestamp or a type that sites do not compare. A summary keeps at most 4,096. The old rule then applies, and [deleting it](refusing-more-after-a-stale-read.md) refuses blind writes for good. The refused write itself also passes if it is sent again after any read.
 
-**Tests.** `LostUpdatesTest.norIfItReadsOnlySomethingElse`. `norIfThousandsOfRowsHadChanged` shows what is open.
+**Tests.** `LostUpdatesTest.norIfItReadsOnlySomethingElse`. [A later fix](bug-batch-freed-by-another-table.md) narrowed what is open.

@@ -97,6 +97,9 @@ final class Rereads {
   private final ArrayDeque<Reread> newestFirst = new ArrayDeque<>(0);
   private long bytes;
 
+  /** The number of the last read that it has dropped. */
+  private long lastDropped = -1;
+
   /** Those of the last read. Under others, the same words may select other rows. */
   private String settings = "";
 
@@ -150,8 +153,14 @@ final class Rereads {
             isSmall ? given : null));
     bytes += newestFirst.getFirst().heldBytes();
     while (newestFirst.size() > MAX_READS || bytes > MAX_BYTES) {
-      bytes -= newestFirst.removeLast().heldBytes();
+      dropOldest();
     }
+  }
+
+  private void dropOldest() {
+    Reread oldest = newestFirst.removeLast();
+    bytes -= oldest.heldBytes();
+    lastDropped = oldest.number;
   }
 
   /**
@@ -167,9 +176,31 @@ final class Rereads {
     return !newestFirst.isEmpty() && newestFirst.getFirst().number > number;
   }
 
+  /** What PostgreSQL has answered counts only if it names the table. */
+  boolean mayHaveReadAfter(long number, Layout table) {
+    return lastDropped > number
+        || newestFirst.stream()
+            .takeWhile(read -> read.number > number)
+            .anyMatch(
+                read ->
+                    read.tables == null
+                        ? readingOf(read, table) != null
+                        : mayHave(read.tables, table));
+  }
+
+  private @Nullable Reading readingOf(Reread read, Layout table) {
+    return read.readings
+        .computeIfAbsent(
+            table,
+            _ ->
+                Optional.ofNullable(
+                    Reading.of(read.asked.words(), table, read.asked.operands(routing))))
+        .orElse(null);
+  }
+
   void keepAtMost(int reads) {
     while (newestFirst.size() > reads) {
-      bytes -= newestFirst.removeLast().heldBytes();
+      dropOldest();
     }
   }
 
@@ -211,11 +242,7 @@ final class Rereads {
       Reread read, Miss miss, Map<String, Set<Object>> rows, long after, Demand demand) {
     Layout table = miss.table();
     Operands operands = read.asked.operands(routing);
-    Reading reading =
-        read.readings
-            .computeIfAbsent(
-                table, _ -> Optional.ofNullable(Reading.of(read.asked.words(), table, operands)))
-            .orElse(null);
+    Reading reading = readingOf(read, table);
     if (reading == null
         || reading.onlyCounts()
         || !miss.columns().stream()

@@ -132,7 +132,7 @@ final class StaleCopy {
       stage = Stage.GONE;
     }
     // A client that writes without reading would otherwise be refused for each row of the table.
-    if (told != null && !miss.hasKeysOfLog() && !repeatsRefused(write, rereads)) {
+    if (told != null && !miss.hasKeysOfLog() && !repeatsRefused(write, load, rereads)) {
       stage = rereads.lastOf(seenBy(write), told, readBeforeRefusal) == null ? Stage.GONE : stage;
       told = null;
     }
@@ -157,7 +157,7 @@ final class StaleCopy {
       case HELD -> true;
       case REFUSED ->
           ageNanos < RESENDING_NANOS
-              ? (mayBeResent(write, load) || repeatsRefused(write, rereads))
+              ? (mayBeResent(write, load) || repeatsRefused(write, load, rereads))
               : (ageNanos < OUTLIVING_NANOS && isResent(write));
       case READ_AGAIN ->
           ageNanos < OUTLIVING_NANOS
@@ -219,7 +219,14 @@ final class StaleCopy {
   }
 
   /** No read has come that could have changed its values. */
-  private boolean repeatsRefused(Overwrite write, Rereads rereads) {
+  private boolean repeatsRefused(Overwrite write, Load load, Rereads rereads) {
+    // No stale value of such an answer is known, so any that a batch goes on to save may be one.
+    if (miss.kind() == Miss.Kind.UNKNOWN
+        && !load.isSummary()
+        && write.kind() != Overwrite.Kind.INSERT
+        && !write.isUnreadable()) {
+      return !rereads.mayHaveReadAfter(readBeforeRefusal, miss.table());
+    }
     return (refusedWrites.contains(write.hashCode()) || write.isUnreadable() || standsForMany())
         && !rereads.hasAnyAfter(readBeforeRefusal);
   }

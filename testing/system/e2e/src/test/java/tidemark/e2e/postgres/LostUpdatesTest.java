@@ -1452,11 +1452,29 @@ class LostUpdatesTest {
     }
   }
 
-  @KnownBug(failsWith = "the second row ==> expected: <40001> but was: <>")
-  void norIfThousandsOfRowsHadChanged() throws Exception {
+  @Test
+  void aReadOfSomethingElseDoesNotFreeTheSameSaveEither() throws Exception {
+    String save = "UPDATE @_many SET n = 1 WHERE id = 1";
+    try (Shop shop = new Shop()) {
+      readMegabytesStale(shop);
+      assertEquals("40001", shop.errorsOf(save));
+      assertEquals("40001", shop.errorsOf(List.of(LINES, save), Form.QUERIES), "sent again");
+    }
+  }
+
+  @Test
+  void norAnotherIfThousandsOfRowsHadChanged() throws Exception {
     try (Shop shop = new Shop()) {
       readMegabytesStale(shop, 3_000, 3_000);
       saveTwoWithoutRetries(shop, List.of(LINES));
+    }
+  }
+
+  @KnownBug(failsWith = "the second row ==> expected: <40001> but was: <>")
+  void norDoesAReadOfAnotherRowThen() throws Exception {
+    try (Shop shop = new Shop()) {
+      readMegabytesStale(shop, 3_000, 3_000);
+      saveTwoWithoutRetries(shop, List.of("SELECT n FROM @_many WHERE id = 99"));
     }
   }
 
