@@ -12,4 +12,4 @@
 
 **Open.** The save passes after 10 s, after a read of any other row of the table, or after 64 reads of anything. The sum of over 64 stale reads keeps the old rule, since every busy connection has one and blind writes would fail far more often.
 
-**Tests.** In `LostUpdatesTest`, `aReadOfSomethingElseDoesNotFreeTheSameSaveEither` and `norAnotherIfThousandsOfRowsHadChanged`. `norDoesAReadOfAnotherRowThen` shows what is open.
+**Tests.** In `LostUpdatesTest`, `aReadOfSomethingElseDoesNotFreeTheSameSaveEither` and `norAnotherIfThousandsOfRowsHadChanged`. `norDoesAReadOfAnotherRowThen` and `norDoesThatFreeTheSameSave` show what is open.

@@ -476,7 +476,7 @@ class LostUpdatesTest {
 
   private static final List<Story> STORIES =
       Stream.of(LOSING, HARMLESS, HARMLESS_IN_TURN, HARMLESS_BY_LOG).flatMap(List::stream).toList();
-  private static final int TABLES = STORIES.size() + 168;
+  private static final int TABLES = STORIES.size() + 192;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
   private static final AtomicInteger tablesTaken = new AtomicInteger(STORIES.size());
 
@@ -1475,6 +1475,17 @@ class LostUpdatesTest {
     try (Shop shop = new Shop()) {
       readMegabytesStale(shop, 3_000, 3_000);
       saveTwoWithoutRetries(shop, List.of("SELECT n FROM @_many WHERE id = 99"));
+    }
+  }
+
+  @KnownBug(failsWith = "sent again ==> expected: <40001> but was: <>")
+  void norDoesThatFreeTheSameSave() throws Exception {
+    String save = "UPDATE @_many SET n = 1 WHERE id = 1";
+    try (Shop shop = new Shop()) {
+      readMegabytesStale(shop);
+      assertEquals("40001", shop.errorsOf(save));
+      List<String> again = List.of("SELECT n FROM @_many WHERE id = 99", save);
+      assertEquals("40001", shop.errorsOf(again, Form.QUERIES), "sent again");
     }
   }
 
