@@ -1930,17 +1930,18 @@ class LostUpdatesTest {
 
   @Test
   void aHarmlessCallIsLeftAloneThoughAnotherSessionMakesAFunction() throws Exception {
-    Eventually.expect(
-        "a moment at which the slot lets no older trace be erased",
-        () -> {
-          try (Shop shop = new Shop()) {
-            shop.readStale(TOTAL, ADD, Form.QUERIES);
-            shop.far.run(shop.sql("UPDATE @_line SET total = 1"));
-            shop.home.run(
-                "CREATE FUNCTION pg_temp.beside() RETURNS int RETURN 1; DROP FUNCTION pg_temp.beside");
-            return errorsIn(shop.finish(List.of("SELECT @_log(8)"), Form.QUERIES)).isEmpty();
-          }
-        });
+    // Home doubts every call for a moment whenever the slot lets an older trace be erased.
+    String errors = "not tried";
+    for (int tries = 0; tries < 8 && !errors.isEmpty(); tries++) {
+      try (Shop shop = new Shop()) {
+        shop.readStale(TOTAL, ADD, Form.QUERIES);
+        shop.far.run(shop.sql("UPDATE @_line SET total = 1"));
+        shop.home.run(
+            "CREATE FUNCTION pg_temp.beside() RETURNS int RETURN 1; DROP FUNCTION pg_temp.beside");
+        errors = errorsIn(shop.finish(List.of("SELECT @_log(8)"), Form.QUERIES));
+      }
+    }
+    assertEquals("", errors);
   }
 
   @Test
