@@ -620,6 +620,49 @@ class LostUpdatesTest {
     }
   }
 
+  @KnownBug(failsWith = "the write ==> expected: <> but was: <40001>")
+  void soDoesAWriteThatTookNothingFromItsRead() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.readStaleAlone(ROW, ADD, Form.QUERIES);
+      assertEquals("", shop.errorsOf("UPDATE @ SET note = 'seen' WHERE id = 1"), "the write");
+    }
+  }
+
+  @KnownBug(failsWith = "the write ==> expected: <> but was: <40001>")
+  void soDoesANewValueThatTheSiteCannotRead() throws Exception {
+    try (Shop shop = new Shop()) {
+      readStaleAndAgain(shop, "inet", "'10.0.0.1'");
+      assertEquals("", shop.errorsOf("UPDATE @_doc SET v = '10.0.0.2' WHERE id = 1"), "the write");
+    }
+  }
+
+  @KnownBug(failsWith = "the write ==> expected: <> but was: <40001>")
+  void soDoesASaveFromAHugeListThatHasBeenReadAgain() throws Exception {
+    try (Shop shop = new Shop()) {
+      assertEquals("", shop.errorsOf(readMegabytesStale(shop, 3_000, 2)));
+      assertEquals("", shop.errorsOf("UPDATE @_many SET n = 11 WHERE id = 1"), "the write");
+    }
+  }
+
+  @KnownBug(failsWith = "the retry ==> expected: <> but was: <40001>")
+  void soDoesTheRetryOfABlindUpdateOfARowThatHasLeftAList() throws Exception {
+    String blind = "UPDATE @ SET version = 9 WHERE id = 1";
+    try (Shop shop = new Shop()) {
+      String poll = readStaleAndAgain(shop, "SELECT * FROM @ WHERE note = ''", TAKE, "SELECT");
+      shop.errorsOf(blind);
+      assertEquals("", shop.errorsOf(List.of(poll, blind), Form.QUERIES), "the retry");
+    }
+  }
+
+  @KnownBug(failsWith = "the insert ==> expected: <> but was: <40001>")
+  void soDoesAnInsertOfARowThatAPollWouldNotShow() throws Exception {
+    try (Shop shop = new Shop()) {
+      String poll = "SELECT id FROM @ WHERE upper(owner) = 'X'";
+      shop.readStaleAlone(poll, "INSERT INTO @ VALUES (8, 'x')", Form.QUERIES);
+      assertEquals("", shop.errorsOf("INSERT INTO @ VALUES (9, 'y')"), "the insert");
+    }
+  }
+
   /** Gives what has gone wrong, if anything. */
   private static String play(Story story, List<Form> forms, String error) throws Exception {
     Map<Form, String> errors = new TreeMap<>();
