@@ -1,7 +1,9 @@
 package tidemark.gateway.lending;
 
+import java.util.List;
 import java.util.function.Consumer;
 import tidemark.core.Reply;
+import tidemark.core.Scheduler;
 import tidemark.gateway.connection.ServerConnection;
 import tidemark.gateway.connection.Termination;
 
@@ -21,13 +23,31 @@ public final class StoppedProcesses {
     UNKNOWN
   }
 
+  private static final long BETWEEN_KNOCKS_NANOS = Scheduler.SECONDS / 2;
+
   private final Pool pool;
   private final DelayProbe probe;
   private boolean isLoggedIn;
+  private long nextKnockNanos = Long.MIN_VALUE;
+  private long answers;
 
   StoppedProcesses(Pool pool, DelayProbe probe) {
     this.pool = pool;
     this.probe = probe;
+  }
+
+  /** Asks PostgreSQL for a sign of life, and counts those so far. Even an error is one. */
+  public long knock(ServerConnection connection) {
+    if (pool.scheduler.nowNanos() >= nextKnockNanos) {
+      nextKnockNanos = Long.MAX_VALUE;
+      probe.find(
+          List.of(connection.pid()),
+          _ -> {
+            answers++;
+            nextKnockNanos = pool.scheduler.nowNanos() + BETWEEN_KNOCKS_NANOS;
+          });
+    }
+    return answers;
   }
 
   /** Its login takes an idle connection's place in a full pool, or else goes beyond the pool. */

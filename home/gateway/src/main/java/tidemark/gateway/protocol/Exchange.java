@@ -154,9 +154,20 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   /** Call it only between the session's messages, since PostgreSQL waits for the rest of one. */
   void watchProcess() {
-    if (isOwedAnswer() && vigil.findsItStopped(status != 'I')) {
+    boolean isOverdue = (isOwedAnswer() || errands.has(Errands.Kind.LOOK)) && vigil.tick();
+    if (isOverdue
+        && ((isOwedAnswer() && vigil.findsItStopped(status != 'I'))
+            || (holdsCommit() && vigil.findsServerMute()))) {
       owner.lose();
     }
+  }
+
+  /** Whether rows may stay locked for want of a commit that the client has no part in. */
+  private boolean holdsCommit() {
+    return group.holdsWrite
+        || (status == 'I'
+            && group.portals() == Group.Portals.CLIENTS
+            && transaction.mayHaveWritten());
   }
 
   /** Whether PostgreSQL has all that it needs to answer. */

@@ -16,18 +16,23 @@ final class Vigil {
   /** The rest of a longer gap between ticks is a stall of home's own, and no silence. */
   private static final long LONGEST_TICK_NANOS = 400 * Scheduler.MILLIS;
 
+  /** With the wait before it and another gateway's part, that frees a write's rows within 10 s. */
+  private static final long MUTE_NANOS = 4 * Scheduler.SECONDS;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Scheduler scheduler;
   private final StoppedProcesses processes;
   private final ServerConnection connection;
   private long transfers = -1;
+  private long serversAnswers = -1;
   private long tickNanos;
   private long silentNanos;
 
   // Lengths of the silence.
   private long askAtNanos;
   private long giveUpAtNanos;
+  private long serverHeardAtNanos;
 
   Vigil(Scheduler scheduler, StoppedProcesses processes, ServerConnection connection) {
     this.scheduler = scheduler;
@@ -35,8 +40,8 @@ final class Vigil {
     this.connection = connection;
   }
 
-  /** Call it at each tick at which an answer is owed. */
-  boolean findsItStopped(boolean isInTransaction) {
+  /** Call it at each tick at which PostgreSQL is waited for. Says whether that is overdue. */
+  boolean tick() {
     long nowNanos = scheduler.nowNanos();
     silentNanos += Math.min(nowNanos - tickNanos, LONGEST_TICK_NANOS);
     tickNanos = nowNanos;
@@ -45,7 +50,22 @@ final class Vigil {
       silentNanos = 0;
       askAtNanos = ASKING_NANOS;
       giveUpAtNanos = NEVER;
+      serversAnswers = -1;
     }
+    return silentNanos >= ASKING_NANOS;
+  }
+
+  /** Whether nothing at all comes from PostgreSQL, as behind a proxy that hangs. */
+  boolean findsServerMute() {
+    long answers = processes.knock(connection);
+    if (answers != serversAnswers) {
+      serversAnswers = answers;
+      serverHeardAtNanos = silentNanos;
+    }
+    return silentNanos - serverHeardAtNanos >= MUTE_NANOS;
+  }
+
+  boolean findsItStopped(boolean isInTransaction) {
     if (silentNanos >= askAtNanos) {
       askAtNanos = NEVER;
       long askedAt = transfers;

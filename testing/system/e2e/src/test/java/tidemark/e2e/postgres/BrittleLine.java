@@ -13,8 +13,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A way to a local port on which a request with a certain word breaks its connection. The server
@@ -23,6 +25,18 @@ import java.util.concurrent.LinkedBlockingQueue;
 final class BrittleLine implements AutoCloseable {
   private record Held(Socket server, byte[] request) {}
 
+  /** Nothing passes, not even a close, though all is acknowledged. */
+  private static final class Hang {
+    final boolean isOfAll;
+    final Set<Socket> clients = ConcurrentHashMap.newKeySet();
+    final CompletableFuture<Long> senderPid = new CompletableFuture<>();
+    final CompletableFuture<Boolean> end = new CompletableFuture<>();
+
+    Hang(boolean isOfAll) {
+      this.isOfAll = isOfAll;
+    }
+  }
+
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final BlockingQueue<Held> held = new LinkedBlockingQueue<>();
   private final Set<Socket> clients = ConcurrentHashMap.newKeySet();
@@ -30,6 +44,7 @@ final class BrittleLine implements AutoCloseable {
   private final String word;
   private volatile List<Long> suspects = List.of();
   private volatile long barredPid;
+  private volatile @Nullable Hang hang;
 
   BrittleLine(int target, String word) throws IOException {
     this.target = target;
@@ -46,9 +61,41 @@ final class BrittleLine implements AutoCloseable {
     suspects = pids;
   }
 
+  /** The next such request passes instead. The line then hangs for its sender, or for all. */
+  void hangAfterNextOf(List<Long> pids, boolean isOfAll) {
+    suspects = pids;
+    hang = new Hang(isOfAll);
+  }
+
   void heal() {
+    Hang ending = hang;
+    hang = null;
     suspects = List.of();
     barredPid = 0;
+    if (ending != null) {
+      ending.end.complete(true);
+    }
+  }
+
+  private void begin(Hang due, Socket sender) throws IOException {
+    for (long pid : suspects) {
+      Set<Integer> ports = portsOf(pid);
+      if (ports.contains(sender.getPort())) {
+        clients.stream().filter(it -> ports.contains(it.getPort())).forEach(due.clients::add);
+        due.senderPid.complete(pid);
+      }
+    }
+  }
+
+  private void awaitEndOfHang(Socket client, boolean isNew) throws IOException {
+    Hang present = hang;
+    if (present != null
+        && present.senderPid.isDone()
+        && (present.isOfAll
+            || present.clients.contains(client)
+            || (isNew && portsOf(present.senderPid.join()).contains(client.getPort())))) {
+      present.end.join();
+    }
   }
 
   private void maybeCutOffOwnerOf(Socket sender) throws IOException {
@@ -118,18 +165,25 @@ final class BrittleLine implements AutoCloseable {
 
   private void carry(Socket from, Socket to) {
     byte[] bytes = new byte[1 << 16];
+    boolean isToServer = to.getPort() == target;
+    Socket client = isToServer ? from : to;
     try (from) {
       to.setTcpNoDelay(true);
       long barred = barredPid;
       if (barred != 0 && clients.contains(from) && portsOf(barred).contains(from.getPort())) {
         from.close();
       }
+      awaitEndOfHang(client, /* isNew= */ true);
       for (int count; (count = from.getInputStream().read(bytes)) > 0; ) {
-        if (to.getPort() == target
-            && new String(bytes, 0, count, StandardCharsets.ISO_8859_1).contains(word)) {
-          held.add(new Held(to, Arrays.copyOf(bytes, count)));
-          maybeCutOffOwnerOf(from);
-          return;
+        awaitEndOfHang(client, /* isNew= */ false);
+        if (isToServer && new String(bytes, 0, count, StandardCharsets.ISO_8859_1).contains(word)) {
+          Hang due = hang;
+          if (due == null) {
+            held.add(new Held(to, Arrays.copyOf(bytes, count)));
+            maybeCutOffOwnerOf(from);
+            return;
+          }
+          begin(due, from);
         }
         to.getOutputStream().write(bytes, 0, count);
       }
@@ -138,8 +192,8 @@ final class BrittleLine implements AutoCloseable {
     } finally {
       clients.remove(from);
     }
-    try {
-      to.close();
+    try (to) {
+      awaitEndOfHang(client, /* isNew= */ false);
     } catch (IOException _) {
       // So has the other.
     }

@@ -22,40 +22,24 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
-import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.testkit.KnownBug;
-import tidemark.testkit.Postgres;
 
 /** Home has lost a connection under a write, which PostgreSQL has yet to read. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class WritesInDoubtTest {
-  private static final int HOME_NODES = 3;
   private static final String LATE_WRITE = "UPDATE t SET v = 'belated'";
 
+  private static LinedHome home;
   private static BrittleLine line;
   private static Fronted fronted;
 
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
-    Postgres server = Postgres.startLogical(Postgres.versions().getLast());
-    try (Session admin = new Session(Fronted.connect(server.port(), "postgres", "tidemark", ""))) {
-      admin.jdbc().createStatement().execute("CREATE ROLE app LOGIN REPLICATION PASSWORD 'secret'");
-      admin.jdbc().createStatement().execute("CREATE DATABASE shop OWNER app");
-    }
-    line = new BrittleLine(server.port(), LATE_WRITE);
-    fronted =
-        new Fronted(
-            server,
-            DevCluster.start(
-                dir,
-                "--postgres=postgresql://app:secret@127.0.0.1:" + line.port() + "/shop",
-                "--db-nodes=" + HOME_NODES,
-                "--sites=eu=2",
-                "--nodes=1",
-                "--memory=64m"));
+    home = LinedHome.start(dir, LATE_WRITE);
+    line = home.line();
+    fronted = home.fronted();
     fronted.direct(
         """
         CREATE TABLE t (id int PRIMARY KEY, v text);
@@ -71,13 +55,12 @@ class WritesInDoubtTest {
 
   @AfterAll
   static void stop() throws IOException {
-    fronted.close();
-    line.close();
+    home.close();
   }
 
   @BeforeEach
   void awaitHome() throws InterruptedException {
-    for (int i = 0; i < HOME_NODES; i++) {
+    for (int i = 0; i < LinedHome.NODES; i++) {
       Eventually.expect("a write", () -> write("clerk", "").isEmpty());
     }
   }
@@ -96,11 +79,7 @@ class WritesInDoubtTest {
   @Test
   @Order(Integer.MAX_VALUE)
   void theOtherHomeNodesEndItIfItsOwnHasLostPostgres() throws Exception {
-    List<Long> pids = new ArrayList<>();
-    for (int i = 1; i <= HOME_NODES; i++) {
-      pids.add((long) fronted.cluster().node("db-" + i).pid());
-    }
-    line.cutOffNextOf(pids);
+    line.cutOffNextOf(home.pids());
     try (RawClient client = connect("clerk")) {
       loseWriteOf(client, List.of(query("BEGIN; " + LATE_WRITE + "; COMMIT")));
       try {
@@ -119,7 +98,7 @@ class WritesInDoubtTest {
     besideAnUnstoppableWrite(
         () -> {
           Eventually.expect("another role's write", () -> write("other", "").isEmpty());
-          for (int i = 0; i < HOME_NODES; i++) {
+          for (int i = 0; i < LinedHome.NODES; i++) {
             assertEquals("53000", write("clerk", "next"));
           }
         });
