@@ -15,17 +15,16 @@ A tester broke the first version twice. A trigger's `SET LOCAL DateStyle` was re
 
 **Why not a deadline that PostgreSQL checks.** This was reasoned through, and not built. A lost connection gives `08007` at once, so the error would have to wait for the deadline. A machine can freeze just after the check, or wake with its clock behind. The hold needs no clock.
 
-**Cost.** Between home and PostgreSQL, a write that commits by itself takes one more round trip, or two as a simple query. It keeps its locks for one more, and for as long as an open transaction would if home or its site fails just then. `pg_stat_activity` shows `COMMIT` while a simple query commits. We did not measure throughput. Behind a proxy that hung for 15 s, a tester saw such rows locked throughout, against 0.6 s before. That has no test.
+**Cost.** Between home and PostgreSQL, a write that commits by itself takes one more round trip, or two as a simple query. It keeps its locks for one more, and for as long as an open transaction would if home or its site fails just then. `pg_stat_activity` shows `COMMIT` while a simple query commits. We did not measure throughput. Behind a proxy that hung for 15 s, a tester saw such rows locked throughout, against 0.6 s before. [That has been bounded](bug-hung-proxy-kept-rows-locked.md).
 
-**What is left.**
+**What is left,** after [a second fix](bug-more-writes-went-with-their-commit.md).
 
 | Not held | Why |
 |---|---|
-| `CALL`, `DO`, or a simple query with its own `COMMIT` | It commits inside one message. Home would have to rewrite it, and cannot for a procedure. |
+| A `CALL` or a `DO` that commits, or a simple query with its own `COMMIT` | It commits inside one message. Home would have to rewrite it, and cannot for a procedure. |
 | A simple query with any other command, such as `COPY` or `TRUNCATE`, or of over 1 MB | Some commands refuse a block, and home has not read a long text when it starts to send it. |
 | A simple query that asks for `statement_timestamp()` or defers a trigger, or under an `idle_in_transaction_session_timeout` of less than a second | It could tell that it is in a block. |
 | A simple query behind a statement of Tidemark's own, as when its timeout is shortened | Home cannot tell whether a block is open. |
-| SQL's `EXECUTE`, and computed SQL in a database that uses `statement_timestamp()` anywhere | A tester found these. No fix was tried, and they have no test. |
 | What a deferred trigger writes | It runs in the commit. |
 
 **Tests.** `WritesInDoubtTest.norDoesItReplaceAnotherRolesWrite` was an expected failure, and now passes in three forms. `norDoesOneThatNoBlockCanHold` is expected to fail.

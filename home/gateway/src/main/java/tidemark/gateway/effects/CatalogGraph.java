@@ -266,11 +266,21 @@ public final class CatalogGraph {
     return consequencesOf(code, new Consequences());
   }
 
-  private Consequences consequencesOf(Code code, Consequences unnamed) {
+  /** Leaves out what only a computed name could set off. */
+  public Consequences spelledConsequencesOf(Code code) {
+    return spelledConsequencesOf(code, anywhere);
+  }
+
+  private Consequences spelledConsequencesOf(Code code, Consequences unnamed) {
     Consequences consequences = new Consequences();
     consequences.addOwn(code);
     forEachName(code, name -> addConsequences(name, consequences));
     consequences.add(unnamed);
+    return consequences;
+  }
+
+  private Consequences consequencesOf(Code code, Consequences unnamed) {
+    Consequences consequences = spelledConsequencesOf(code, unnamed);
     if (consequences.has(Effect.NAMES_ANY_RELATION)) {
       consequences.add(
           walked.computeIfAbsent(new Name(Use.WRITE, Code.ANY_NAME), _ -> ofAllRelations()));

@@ -101,6 +101,9 @@ public enum Effect {
   /** It could tell that it shares its transaction with others, or that this is rolled back. */
   NEEDS_OWN_TRANSACTION,
 
+  /** A procedure or a block commits or rolls back, which it may not inside a transaction. */
+  ENDS_TRANSACTION,
+
   /** It asks when its statement began. */
   TIMES_STATEMENT,
 

@@ -350,6 +350,7 @@ final class TextScan {
       // It may follow EXPLAIN.
       case "create" -> define();
       case "execute" -> takeExecute(at);
+      case "commit", "rollback" -> addIf(isProgram, Effect.ENDS_TRANSACTION);
       case "exception" -> addIf(tokens.at(at + 1).is("when"), Effect.NOTICES_TIMEOUT);
       default -> addIf(OF_STATE.contains(keyword), Effect.READS_STATE);
     }

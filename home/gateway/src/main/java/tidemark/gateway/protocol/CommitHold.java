@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import tidemark.core.SqlException;
+import tidemark.gateway.effects.CatalogGraph;
 import tidemark.gateway.effects.Code;
 import tidemark.gateway.effects.Consequences;
 import tidemark.gateway.effects.Effect;
-import tidemark.gateway.verdict.Transcript;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.sql.syntax.Lexer;
@@ -21,8 +21,11 @@ import tidemark.sql.syntax.Lexer;
  * rows' locks, so no other write to them can have come first. That needs no clock.
  */
 final class CommitHold {
+  /** These begin the statements that need no catalog to tell that a block does not hinder them. */
   private static final Set<String> ROW_VERBS =
-      Set.of("delete", "insert", "merge", "select", "update", "with");
+      Set.of("(", "delete", "execute", "insert", "merge", "select", "update", "values", "with");
+
+  private static final Set<String> PROCEDURE_VERBS = Set.of("call", "do");
 
   /** A statement that begins or ends a block is short. */
   private static final int MAX_BOUNDARY_CHARS = 1_000;
@@ -38,29 +41,48 @@ final class CommitHold {
   private Map<String, String> reportedBefore = Map.of();
   private boolean isInBlock;
 
-  /** Whether a Query does the same inside a block of ours, and may need one. */
-  static boolean needsBlock(String sql, Transcript transcript) {
-    Consequences consequences = transcript.consequencesOf(sql);
-    return !Set.of().equals(consequences.written())
-        && !consequences.has(Effect.TIMES_STATEMENT)
-        && !consequences.has(Effect.DEFERS_TRIGGER)
-        && onlyUsesRows(sql);
+  /** What a Query or a FunctionCall is made of. */
+  enum Kind {
+    ROWS,
+    /** In a block it would fail if it came to commit. */
+    PROCEDURE,
+    OTHER
   }
 
-  private static boolean onlyUsesRows(String sql) {
+  static Kind kindOf(String sql) {
+    Kind kind = Kind.ROWS;
     try {
       Lexer lexer = new Lexer(sql);
       boolean isFirst = true;
       while (lexer.next() != Lexer.Kind.END) {
-        if (isFirst && !lexer.isSymbol(';') && !ROW_VERBS.contains(Code.fold(lexer.source()))) {
-          return false;
+        if (isFirst && !lexer.isSymbol(';')) {
+          String verb = Code.fold(lexer.source());
+          if (PROCEDURE_VERBS.contains(verb)) {
+            kind = Kind.PROCEDURE;
+          } else if (!ROW_VERBS.contains(verb)) {
+            return Kind.OTHER;
+          }
         }
         isFirst = lexer.isSymbol(';');
       }
-      return true;
+      return kind;
     } catch (SqlException _) {
+      return Kind.OTHER;
+    }
+  }
+
+  /** Whether it may write, and names nothing that could tell a block of ours. */
+  static boolean needsBlock(Code code, CatalogGraph graph) {
+    if (Set.of().equals(graph.consequencesOf(code).written())) {
       return false;
     }
+    Consequences spelled = graph.spelledConsequencesOf(code);
+    return !spelled.has(Effect.TIMES_STATEMENT) && !spelled.has(Effect.DEFERS_TRIGGER);
+  }
+
+  static boolean mayCommitByItself(Code code, CatalogGraph graph) {
+    Consequences spelled = graph.spelledConsequencesOf(code);
+    return spelled.has(Effect.ENDS_TRANSACTION) || spelled.has(Effect.RUNS_UNREAD_CODE);
   }
 
   void onPrepare(Note.Prepare prepare) {

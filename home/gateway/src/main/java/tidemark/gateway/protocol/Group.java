@@ -56,6 +56,9 @@ final class Group {
   /** Whether a block of ours has been asked for to keep its Query's write from its commit. */
   boolean holdsWrite;
 
+  /** Whether that has been considered, which is done once. */
+  boolean isHoldDecided;
+
   void onExtended() {
     phase = phase == Phase.PROVING ? Phase.TAKING : phase;
   }

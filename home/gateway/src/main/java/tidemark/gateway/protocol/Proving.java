@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.gateway.connection.ServerConnection;
 import tidemark.gateway.effects.CatalogGraph;
+import tidemark.gateway.effects.Code;
 import tidemark.gateway.effects.Effect;
 import tidemark.gateway.effects.Lookout;
 import tidemark.gateway.effects.Statement;
@@ -187,26 +188,46 @@ final class Proving {
     return true;
   }
 
-  /** See {@link CommitHold}. If its {@code BEGIN} times out, the Query goes as it is. */
-  private boolean opensBlockForWrite(FramedMessage query) {
-    if (query.type() != 'Q'
-        || !query.isLast()
+  /** See {@link CommitHold}. */
+  private boolean opensBlockForWrite(FramedMessage request) {
+    if (!request.isLast()
         || exchange.status != 'I'
         || group().portals() != Group.Portals.NONE
         || group().isInOurBlock()
-        || group().holdsWrite) {
+        || group().isHoldDecided) {
       return false;
     }
-    String sql = FramedMessage.string(query.body());
+    group().isHoldDecided = true;
+    String sql = request.type() == 'Q' ? FramedMessage.string(request.body()) : "";
     boolean isReadAlike =
         sql.indexOf('\\') < 0
             || ("on".equals(connection.reported.get("standard_conforming_strings"))
                 && "UTF8".equals(connection.reported.get("client_encoding")));
+    Code code = exchange.transaction.withPrepared(transcript().codeOf(request));
     if (!isReadAlike
-        || !CommitHold.needsBlock(sql, transcript())
+        || (code.has(Effect.RUNS_PREPARED) && transcript().hasParsed())
+        || !CommitHold.needsBlock(code, transcript().graphBefore)
         || IdleClock.mayBeShort(connection, sql)) {
       return false;
     }
+    CommitHold.Kind kind = CommitHold.kindOf(sql);
+    switch (kind) {
+      case ROWS -> openBlockForWrite();
+      // The procedure may have been given a COMMIT since the last look.
+      case PROCEDURE ->
+          look(
+              look -> {
+                if (look != null && !CommitHold.mayCommitByItself(code, look.graph())) {
+                  openBlockForWrite();
+                }
+              });
+      case OTHER -> {}
+    }
+    return kind != CommitHold.Kind.OTHER;
+  }
+
+  /** If its {@code BEGIN} times out, the write goes as it is. */
+  private void openBlockForWrite() {
     group().holdsWrite = true;
     exchange.commitHold.onBlock(connection.reported);
     exchange.query(
@@ -217,7 +238,6 @@ final class Proving {
           }
         });
     IdleClock.stopIfSet(connection);
-    return true;
   }
 
   /** Whether a reply is kept from the client, as it only ends a step towards the commit. */

@@ -3,6 +3,8 @@ package tidemark.gateway.protocol;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.gateway.connection.ServerConnection;
+import tidemark.gateway.effects.Code;
+import tidemark.gateway.effects.Effect;
 import tidemark.gateway.lending.Pool;
 import tidemark.gateway.session.SessionState;
 import tidemark.gateway.verdict.CollisionFinder;
@@ -48,7 +50,19 @@ final class Transaction {
   /** Whether the catalog fails to prove that it has changed no rows. */
   boolean mayHaveWritten() {
     return transcript != null
-        && !Set.of().equals(transcript.graphBefore.consequencesOf(transcript.code).written());
+        && !Set.of()
+            .equals(transcript.graphBefore.consequencesOf(withPrepared(transcript.code)).written());
+  }
+
+  /** Adds what the session's earlier transactions have left for an {@code EXECUTE} to run. */
+  Code withPrepared(Code code) {
+    if (!code.has(Effect.RUNS_PREPARED)) {
+      return code;
+    }
+    Code all = new Code();
+    all.add(code);
+    all.add(state.retained);
+    return all;
   }
 
   /** For the group at hand. Null unless the transaction has run something. */

@@ -83,8 +83,20 @@ public final class Transcript {
     } else if (message.isFirst() && message.type() == 'B') {
       addBind(message);
     } else if (message.isFirst() && message.type() == 'F') {
-      addCode(Code.calling(Integer.toUnsignedLong(message.body().getInt())));
+      addCode(codeOf(message));
     }
+  }
+
+  /** That of a whole Query, or of a FunctionCall. It is not added, and not to be changed. */
+  public Code codeOf(FramedMessage request) {
+    return request.type() == 'F'
+        ? Code.calling(Integer.toUnsignedLong(request.body().getInt()))
+        : read(FramedMessage.string(request.body())).code();
+  }
+
+  /** Whether SQL's {@code EXECUTE} could name a statement of the protocol's. */
+  public boolean hasParsed() {
+    return !prepared.isEmpty();
   }
 
   private void addQueryPiece(FramedMessage piece) {

@@ -22,6 +22,9 @@ class HeldCommitsTest {
       CREATE TABLE dated (id int);
       CREATE TABLE once (id int UNIQUE DEFERRABLE INITIALLY DEFERRED);
       GRANT ALL ON once TO PUBLIC;
+      CREATE TABLE kept (id int);
+      CREATE FUNCTION add(text) RETURNS int LANGUAGE sql
+        AS 'INSERT INTO kept VALUES ($1::int) RETURNING id';
       CREATE FUNCTION restyle() RETURNS trigger LANGUAGE plpgsql
         AS 'BEGIN SET LOCAL DateStyle = German; RETURN NEW; END';
       CREATE TRIGGER restyle BEFORE INSERT ON dated FOR EACH ROW EXECUTE FUNCTION restyle()
@@ -68,6 +71,35 @@ class HeldCommitsTest {
     try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "app")) {
       far.run("INSERT INTO once SELECT length(set_config('TimeZone', 'Asia/Tokyo', false))");
       assertEquals("Asia/Tokyo", far.parameters.get("TimeZone"));
+    }
+  }
+
+  @Test
+  void aCallByNumberCommitsOrFails() throws Exception {
+    String routine = fronted.direct("SELECT 'add'::regproc::oid");
+    try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      far.send(RawClient.call(routine, "x"));
+      assertEquals("22P02", RawClient.valuesIn(far.until("Z")));
+      far.send(RawClient.call(routine, "7"));
+      assertEquals("Z I", far.until("Z").getLast());
+      assertEquals("1", RawClient.valuesIn(far.run("SELECT count(*) FROM kept WHERE id = 7")));
+    }
+  }
+
+  @Test
+  void aProcedureThatHasJustBeenGivenACommitMayRunIt() throws Exception {
+    String define =
+        "CREATE OR REPLACE PROCEDURE keep() LANGUAGE plpgsql"
+            + " AS 'BEGIN INSERT INTO kept VALUES (1); %s END'";
+    try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      for (String call : List.of("CALL keep()", "DO 'BEGIN CALL keep(); END'")) {
+        for (String end : List.of("", "COMMIT;", "", "ROLLBACK;")) {
+          fronted.direct(define.formatted(end));
+          assertEquals("", RawClient.valuesIn(far.run(call)));
+        }
+      }
+      far.run(define.replace("keep", "pg_temp.keep").formatted("COMMIT;"));
+      assertEquals("", RawClient.valuesIn(far.run("DO 'BEGIN CALL pg_temp.keep(); END'")));
     }
   }
 

@@ -89,6 +89,15 @@ final class RawClient implements AutoCloseable {
     return FramedMessage.of('E', out -> FramedMessage.put(out, portal).bigEndian(maxRows, 4));
   }
 
+  /** A FunctionCall with one argument, in text. */
+  static FramedMessage call(String routineId, String argument) {
+    byte[] bytes = argument.getBytes(StandardCharsets.UTF_8);
+    ByteBuffer body = ByteBuffer.allocate(14 + bytes.length);
+    body.putInt(Integer.parseUnsignedInt(routineId)).putShort((short) 0).putShort((short) 1);
+    body.putInt(bytes.length).put(bytes).putShort((short) 0);
+    return FramedMessage.of('F', out -> out.raw(body.array()));
+  }
+
   static FramedMessage copyData(String text) {
     return FramedMessage.of('d', out -> out.raw(text.getBytes(StandardCharsets.UTF_8)));
   }

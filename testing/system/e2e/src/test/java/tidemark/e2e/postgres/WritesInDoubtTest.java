@@ -1,6 +1,7 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tidemark.e2e.postgres.RawClient.bind;
 import static tidemark.e2e.postgres.RawClient.execute;
 import static tidemark.e2e.postgres.RawClient.parse;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
+import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.testkit.KnownBug;
 
@@ -30,6 +32,9 @@ import tidemark.testkit.KnownBug;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class WritesInDoubtTest {
   private static final String LATE_WRITE = "UPDATE t SET v = 'belated'";
+  private static final String BREAKS = " -- " + LATE_WRITE;
+  private static final String WAITERS = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+  private static final String PREPARE = "PREPARE w(text) AS UPDATE t SET v = $1";
 
   private static LinedHome home;
   private static BrittleLine line;
@@ -45,6 +50,13 @@ class WritesInDoubtTest {
         CREATE TABLE t (id int PRIMARY KEY, v text);
         INSERT INTO t VALUES (1, '');
         CREATE FUNCTION put(text) RETURNS int LANGUAGE sql AS 'UPDATE t SET v = $1 RETURNING 1';
+        CREATE FUNCTION put_computed(v text) RETURNS void LANGUAGE plpgsql
+          AS $$BEGIN EXECUTE format('UPDATE %I SET v = $1', 't') USING v; END$$;
+        CREATE TABLE unrelated (at timestamptz DEFAULT statement_timestamp());
+        CREATE FUNCTION run(text) RETURNS int LANGUAGE sql AS $$SELECT put('belated')$$;
+        CREATE PROCEDURE save(text) LANGUAGE sql AS 'UPDATE t SET v = $1';
+        CREATE PROCEDURE save_now(x text) LANGUAGE plpgsql
+          AS 'BEGIN UPDATE t SET v = x; COMMIT; END';
         ALTER TABLE t OWNER TO app;
         CREATE ROLE clerk LOGIN;
         CREATE ROLE other LOGIN;
@@ -108,7 +120,8 @@ class WritesInDoubtTest {
   @Test
   void thatHoldsIfBothAreQueriesThatCallAFunction() throws Throwable {
     besideAnUnstoppableWrite(
-        List.of(query("SELECT put('belated') -- " + LATE_WRITE)),
+        "",
+        List.of(query("SELECT put('belated')" + BREAKS)),
         () -> {
           Eventually.expect("another role's write", () -> write("other", "").isEmpty());
           try (RawClient client = connect("clerk")) {
@@ -145,19 +158,77 @@ class WritesInDoubtTest {
       request.addAll(List.of(parse("", sql), bind("", ""), execute("", 0)));
     }
     request.add(FramedMessage.SYNC);
-    assertOtherRolesWriteStays(3, form.equals("a query") ? List.of(query(LATE_WRITE)) : request);
+    assertOtherRolesWriteStays(
+        3, "", form.equals("a query") ? List.of(query(LATE_WRITE)) : request);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "EXECUTE w('belated')",
+        "(SELECT put('belated'))",
+        "SELECT put_computed('belated')",
+        "CALL save('belated')",
+        "DO $$BEGIN PERFORM put('belated'); END$$"
+      })
+  void norDoesALessPlainQuery(String sql) throws Throwable {
+    assertOtherRolesWriteStays(1, PREPARE, List.of(query(sql + BREAKS)));
+  }
+
+  @Test
+  void norDoesAnExecuteInAnExtendedQuery() throws Throwable {
+    FramedMessage parse = parse("", "EXECUTE w('belated')" + BREAKS);
+    assertOtherRolesWriteStays(
+        1, PREPARE, List.of(parse, bind("", ""), execute("", 0), FramedMessage.SYNC));
+  }
+
+  @Test
+  void norDoesACallByNumber() throws Throwable {
+    String routine = fronted.direct("SELECT 'run'::regproc::oid");
+    assertOtherRolesWriteStays(1, "", List.of(RawClient.call(routine, LATE_WRITE)));
   }
 
   @KnownBug(failsWith = "expected: <next> but was: <belated>")
   void norDoesOneThatNoBlockCanHold() throws Throwable {
-    assertOtherRolesWriteStays(20, List.of(query("BEGIN; " + LATE_WRITE + "; COMMIT")));
+    assertOtherRolesWriteStays(20, "", List.of(query("BEGIN; " + LATE_WRITE + "; COMMIT")));
   }
 
-  private void assertOtherRolesWriteStays(int tries, List<FramedMessage> request) throws Throwable {
+  @KnownBug(failsWith = "expected: <next> but was: <belated>")
+  void norDoesAProcedureThatCommits() throws Throwable {
+    assertOtherRolesWriteStays(20, "", List.of(query("CALL save_now('belated')" + BREAKS)));
+  }
+
+  /** The old write waits for a lock that the retry does not need. */
+  @KnownBug(failsWith = "expected: <next> but was: <old>")
+  void aKilledCachesWriteDoesNotReplaceItsRetry() throws Exception {
+    // If home misses the cache before the retry comes, that waits.
+    for (int tries = 0; tries < 5; tries++) {
+      try (Session holder = fronted.admin();
+          RawClient client = connect("clerk")) {
+        holder.read("SELECT pg_advisory_lock(2)");
+        Eventually.expect("a write", () -> valuesIn(client.run("SELECT put('')")).equals("1"));
+        client.send(query("SELECT pg_advisory_xact_lock(2); UPDATE t SET v = 'old'"));
+        Eventually.expect("it to wait", () -> holder.read(WAITERS).equals("1"));
+        ProcessHandle.of(fronted.cluster().node(Fronted.FAR).pid()).orElseThrow().destroyForcibly();
+        assertThrows(IOException.class, () -> client.until("Z"));
+        Eventually.expect("the retry", () -> writeAt("home-1", "clerk", "next").isEmpty());
+        holder.read("SELECT pg_advisory_unlock(2)");
+        holder.read("SELECT pg_advisory_lock(2)");
+      } finally {
+        fronted.cluster().fault("start", Fronted.FAR);
+        fronted.cluster().awaitReady(Fronted.FAR);
+      }
+      assertEquals("next", fronted.direct("SELECT v FROM t"));
+    }
+  }
+
+  private void assertOtherRolesWriteStays(int tries, String before, List<FramedMessage> request)
+      throws Throwable {
     // One of home's cancels may happen to come just as the late write runs.
     for (int i = 0; i < tries; i++) {
       awaitHome();
       besideAnUnstoppableWrite(
+          before,
           request,
           () -> {
             // By its refusal, the cancels are half a second apart.
@@ -169,14 +240,15 @@ class WritesInDoubtTest {
   }
 
   private static void besideAnUnstoppableWrite(Executable check) throws Throwable {
-    besideAnUnstoppableWrite(List.of(query(LATE_WRITE)), check);
+    besideAnUnstoppableWrite("", List.of(query(LATE_WRITE)), check);
   }
 
-  private static void besideAnUnstoppableWrite(List<FramedMessage> request, Executable check)
-      throws Throwable {
+  private static void besideAnUnstoppableWrite(
+      String before, List<FramedMessage> request, Executable check) throws Throwable {
     String right = "EXECUTE ON FUNCTION pg_terminate_backend";
     fronted.direct("REVOKE " + right + " FROM PUBLIC");
     try (RawClient client = connect("clerk")) {
+      client.run(before);
       loseWriteOf(client, request);
       try {
         check.execute();
@@ -196,7 +268,11 @@ class WritesInDoubtTest {
 
   /** Gives its error's code, or nothing. Each new session goes to the next home node. */
   private static String write(String role, String value) throws IOException {
-    try (RawClient client = connect(role)) {
+    return writeAt(Fronted.FAR, role, value);
+  }
+
+  private static String writeAt(String cache, String role, String value) throws IOException {
+    try (RawClient client = new RawClient(fronted.port(cache), role)) {
       return valuesIn(client.run("UPDATE t SET v = '" + value + "'"));
     }
   }
