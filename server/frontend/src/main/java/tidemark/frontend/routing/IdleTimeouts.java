@@ -28,6 +28,11 @@ final class IdleTimeouts {
   /** The limit on an idle time that began before PostgreSQL was handed the transaction; or 0. */
   private long carriedLimitNanos;
 
+  /**
+   * PostgreSQL counts a session as idle only from a ReadyForQuery, which a Flush does not bring.
+   */
+  private boolean isAfterFlush;
+
   private @Nullable Future<?> timer;
 
   IdleTimeouts(Router router) {
@@ -41,6 +46,16 @@ final class IdleTimeouts {
       activeNanos = router.routing.nowNanos();
       watch();
     }
+  }
+
+  void onGroupTaken(char lastType) {
+    isAfterFlush = lastType == 'H';
+  }
+
+  /** Groups have been answered without a run. */
+  void onRepeats() {
+    isAfterFlush = false;
+    onActivity();
   }
 
   /** The site is about to hand over a transaction whose client has sent nothing. */
@@ -77,7 +92,7 @@ final class IdleTimeouts {
     if (state.status != 'I') {
       expire(state.beganNanos, limits.transactionNanos(), "25P04", "transaction");
     }
-    if (router.isBusy() || carriedLimitNanos != 0) {
+    if (router.isBusy() || isAfterFlush || carriedLimitNanos != 0) {
       return;
     }
     if (state.status == 'I') {

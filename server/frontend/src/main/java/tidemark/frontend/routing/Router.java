@@ -104,7 +104,7 @@ public final class Router extends RoutedSession {
     followedProfile = initial.settings.profile;
     passage = new Passage(this);
     repeats =
-        new Repeats(this, routing, admission, timeouts::onActivity, passage.overwrites::onRepeated);
+        new Repeats(this, routing, admission, timeouts::onRepeats, passage.overwrites::onRepeated);
     standby = new StandbyRoute(this, passage);
   }
 
@@ -594,6 +594,7 @@ public final class Router extends RoutedSession {
     overdue = Math.max(0, overdue - group.size());
     passage.overwrites.onGroupGone();
     standby.onGroupGone();
+    timeouts.onGroupTaken(group.getLast().type);
     inbox.remove(group.size());
     waitingSinceNanos = 0;
     heldNanos = 0;

@@ -510,6 +510,10 @@ final class Outbound {
     Text run = request.type == 'Q' ? request.text() : bound == null ? null : bound.text;
     hasSentSavepoints |= run != null && run.traits().hasSavepoints;
     state.portals = Portals.after(state.portals, request, run);
+    if (run != null && !hasFailed && Portals.areClosedBy(state.portals, run)) {
+      state.portals = null;
+      earlierPortals.clear();
+    }
   }
 
   /** An empty portal stands in for one whose rows the site has all sent. */

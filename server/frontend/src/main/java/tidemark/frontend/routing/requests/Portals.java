@@ -2,12 +2,14 @@ package tidemark.frontend.routing.requests;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.routing.text.Phrase;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.sql.syntax.Lexemes;
 
 /**
  * A session's portals, newest first. Each lasts until it is closed or its transaction ends. The
@@ -19,6 +21,8 @@ public record Portals(String name, Portal portal, @Nullable Portals earlier) {
   private static final String MARK = "\0";
 
   private static final int MAX_MARKED = 512;
+
+  private static final Pattern CLOSE = Pattern.compile("close", Pattern.CASE_INSENSITIVE);
 
   private record Mark(String savepoint) implements Portal {}
 
@@ -102,6 +106,14 @@ public record Portals(String name, Portal portal, @Nullable Portals earlier) {
       left = afterStatement(left, traits.statement(text.sql, i));
     }
     return traits.endsTransaction || traits.commits || traits.mayHideStatements ? null : left;
+  }
+
+  /** Whether there are any, and a text has {@code CLOSE ALL}. */
+  public static boolean areClosedBy(@Nullable Portals all, Text text) {
+    return all != null
+        && CLOSE.matcher(text.sql).find()
+        && Lexemes.of(text.sql, _ -> {}).splitAt(";").stream()
+            .anyMatch(it -> it.size() == 2 && it.at(0).is("close") && it.at(1).is("all"));
   }
 
   private static @Nullable Portals afterStatement(Portals all, String sql) {

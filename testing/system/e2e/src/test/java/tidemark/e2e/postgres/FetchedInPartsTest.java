@@ -234,6 +234,15 @@ class FetchedInPartsTest {
     }
   }
 
+  @Test
+  void closeAllClosesItToo() throws Exception {
+    try (RawClient far = connectWithASpentPortal()) {
+      assertEquals(List.of("C CLOSE CURSOR ALL|", "Z T"), far.run("CLOSE ALL"));
+      far.send(RawClient.execute("a", 0), FramedMessage.SYNC);
+      assertEquals("34000", RawClient.valuesIn(far.until("Z")));
+    }
+  }
+
   private static RawClient connectWithASpentPortal() throws Exception {
     RawClient far = new RawClient(fronted.port(Fronted.FAR), "app");
     Eventually.expect(

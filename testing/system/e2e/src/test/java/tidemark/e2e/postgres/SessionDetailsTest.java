@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.testkit.KnownBug;
 
 /** What a session has seen, set and prepared holds in the site as it does in PostgreSQL. */
 class SessionDetailsTest {
@@ -478,6 +479,43 @@ class SessionDetailsTest {
         assertTrue(pinned.run("SELECT id FROM moment").contains("C SELECT 1|"));
       }
     }
+  }
+
+  @Test
+  void oneThatHasYetToSyncIsNotIdle() throws Exception {
+    try (RawClient flushed = far();
+        RawClient idle = far()) {
+      flushed.send(
+          RawClient.query("SET idle_session_timeout = 300"),
+          parse("", "SELECT 1"),
+          bind("", ""),
+          execute("", 0),
+          FramedMessage.FLUSH);
+      flushed.until("Z");
+      flushed.until("C");
+      idle.run("SET idle_session_timeout = 1000");
+      assertEquals("57P05", RawClient.valuesIn(idle.until("E")));
+      flushed.send(SYNC);
+      assertEquals(List.of("Z I"), flushed.until("ZE"));
+      assertEquals("57P05", RawClient.valuesIn(flushed.until("E")));
+    }
+  }
+
+  @KnownBug(failsWith = "25001")
+  void aDescribeLeavesTheIsolationLevelOpen() throws Exception {
+    assertSame(
+        (client, lines) -> {
+          client.exchange(parse("known", "SELECT 1 AS unseen_by_home"), SYNC);
+          lines.add(
+              RawClient.valuesIn(
+                  client.exchange(
+                      FramedMessage.about('D', 'S', "known"),
+                      parse("", REPEATABLE),
+                      bind("", ""),
+                      execute("", 0),
+                      parse("", MISS),
+                      SYNC)));
+        });
   }
 
   private static final String REPEATABLE = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
