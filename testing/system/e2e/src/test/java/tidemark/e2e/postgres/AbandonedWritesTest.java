@@ -200,12 +200,16 @@ class AbandonedWritesTest {
 
   @Test
   void soDoesOneWhileOpenTransactionsFillThePool() throws Exception {
-    List<RawClient> others = openTransactions(POOL_SIZE - 1);
-    try {
-      assertAnsweredInATransaction(query("UPDATE t SET v = 'old'"));
-    } finally {
-      for (RawClient other : others) {
-        other.close();
+    // A stall of home's own may happen to give an error too.
+    for (int tries = 0; tries < 3; tries++) {
+      awaitHome();
+      List<RawClient> others = openTransactions(POOL_SIZE - 1);
+      try {
+        assertAnsweredInATransaction(query("UPDATE t SET v = 'old'"));
+      } finally {
+        for (RawClient other : others) {
+          other.close();
+        }
       }
     }
   }
@@ -234,7 +238,9 @@ class AbandonedWritesTest {
 
   @Test
   void soDoesOneWhoseRoleCannotLogIn() throws Exception {
-    assertAnsweredWithoutALogin("");
+    for (int tries = 0; tries < 3; tries++) {
+      assertAnsweredWithoutALogin("");
+    }
   }
 
   @KnownBug(failsWith = "no answer in time")
@@ -244,7 +250,8 @@ class AbandonedWritesTest {
     }
   }
 
-  private static void assertAnsweredWithoutALogin(String earlier) throws Exception {
+  private void assertAnsweredWithoutALogin(String earlier) throws Exception {
+    awaitHome();
     try (RawClient client = connect()) {
       String pid = stopProcessOf(client, earlier);
       try {
@@ -261,6 +268,7 @@ class AbandonedWritesTest {
   @KnownBug(failsWith = "no answer in time")
   void soDoesOneWhoseProcessIsStoppedAfterItHasStarted() throws Exception {
     for (int tries = 0; tries < TRIES_PAST_STALLS; tries++) {
+      awaitHome();
       try (RawClient client = connect()) {
         String pid = valuesIn(client.run("SELECT pg_backend_pid() FROM pg_advisory_lock(1)"));
         client.send(query("UPDATE t SET v = '' FROM pg_sleep(600) WHERE id = 1"));

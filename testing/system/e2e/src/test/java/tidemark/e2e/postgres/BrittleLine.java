@@ -67,6 +67,11 @@ final class BrittleLine implements AutoCloseable {
     hang = new Hang(isOfAll);
   }
 
+  /** That process, once there is one. */
+  long cutOffPid() {
+    return barredPid;
+  }
+
   void heal() {
     Hang ending = hang;
     hang = null;

@@ -34,26 +34,7 @@ class HungProxyTest {
 
   @BeforeEach
   void start(@TempDir Path dir) throws Exception {
-    home = LinedHome.start(dir, WRITE);
-    home.fronted()
-        .direct(
-            """
-            CREATE TABLE t (id int PRIMARY KEY, v text);
-            INSERT INTO t VALUES (1, '');
-            ALTER TABLE t OWNER TO app;
-            CREATE ROLE clerk LOGIN;
-            GRANT ALL ON t TO clerk
-            """);
-    home.fronted().trustEveryone();
-    for (int i = 0; i < LinedHome.NODES; i++) {
-      Eventually.expect(
-          "a write",
-          () -> {
-            try (RawClient client = connect()) {
-              return valuesIn(client.run("UPDATE t SET v = ''")).isEmpty();
-            }
-          });
-    }
+    home = LinedHome.startWithARow(dir, WRITE);
   }
 
   @AfterEach
@@ -102,16 +83,12 @@ class HungProxyTest {
     FutureTask<String> error =
         new FutureTask<>(
             () -> {
-              try (RawClient client = connect()) {
+              try (RawClient client = home.connect()) {
                 client.send(request);
                 return valuesIn(client.until("E"));
               }
             });
     Thread.ofVirtual().start(error);
     return error;
-  }
-
-  private RawClient connect() throws IOException {
-    return new RawClient(home.fronted().port(Fronted.FAR), "clerk");
   }
 }

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import tidemark.harness.DevCluster;
+import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 import tidemark.testkit.Postgres;
 
@@ -28,6 +29,35 @@ record LinedHome(BrittleLine line, Fronted fronted) implements AutoCloseable {
             "--nodes=1",
             "--memory=64m");
     return new LinedHome(line, new Fronted(server, cluster));
+  }
+
+  /** The role {@code clerk} has written the one row of {@code t} through it. */
+  static LinedHome startWithARow(Path dir, String word) throws Exception {
+    LinedHome home = start(dir, word);
+    home.fronted()
+        .direct(
+            """
+            CREATE TABLE t (id int PRIMARY KEY, v text);
+            INSERT INTO t VALUES (1, '');
+            ALTER TABLE t OWNER TO app;
+            CREATE ROLE clerk LOGIN;
+            GRANT ALL ON t TO clerk
+            """);
+    home.fronted().trustEveryone();
+    for (int i = 0; i < NODES; i++) {
+      Eventually.expect(
+          "a write",
+          () -> {
+            try (RawClient client = home.connect()) {
+              return RawClient.valuesIn(client.run("UPDATE t SET v = ''")).isEmpty();
+            }
+          });
+    }
+    return home;
+  }
+
+  RawClient connect() throws IOException {
+    return new RawClient(fronted.port(Fronted.FAR), "clerk");
   }
 
   List<Long> pids() {

@@ -80,7 +80,7 @@ class WritesInDoubtTest {
   @Test
   void itDoesNotReplaceItsClientsNextWrite() throws Exception {
     try (RawClient client = connect("clerk")) {
-      loseWriteOf(client, List.of(query(LATE_WRITE)));
+      loseWriteOf(client, List.of(query("BEGIN; " + LATE_WRITE + "; COMMIT")));
     }
     Eventually.expect("the next write", () -> write("clerk", "next").isEmpty());
     line.deliver();
