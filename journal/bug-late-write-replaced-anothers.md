@@ -11,7 +11,7 @@
 - In the extended protocol, home waits before the Sync, and before the Bind of a `COMMIT`.
 - A simple query of `INSERT`, `UPDATE`, `DELETE`, `MERGE` or `SELECT` runs between a `BEGIN` and a `COMMIT` of home's, as a presumed read does. A cancel can still reach that commit, and its notices come before the completion.
 
-A tester broke the first version twice. A trigger's `SET LOCAL DateStyle` was reported from inside the block, which made pgJDBC hang up. And a notice after the completion, as from `log_duration`, let that go before the commit. Only lasting settings are reported now, and no notice frees the last completion (`HeldCommitsTest`). That change let a later statement's notice overtake an earlier one's completion, which `GeneratedSessionsTest` found. Only a notice of the commit goes ahead now, and one that may follow the last completion waits behind it.
+A tester broke the first version twice. A trigger's `SET LOCAL DateStyle` was reported from inside the block, which made pgJDBC hang up. And a notice after the completion, as from `log_duration`, let that go before the commit. Only lasting settings are reported now, and no notice frees the last completion (`HeldCommitsTest`). That change let a later statement's notice overtake an earlier one's completion, which `GeneratedSessionsTest` found. Only a notice of the commit goes ahead now, and one that may follow the last completion waits behind it. Another tester found that a doubt of the site's catalog let the completion go before the commit too. It no longer does (`LostUpdatesTest.itHoldsForATriggerThatIsMadeWhileALoneWriteWaits`).
 
 **Why not a deadline that PostgreSQL checks.** This was reasoned through, and not built. A lost connection gives `08007` at once, so the error would have to wait for the deadline. A machine can freeze just after the check, or wake with its clock behind. The hold needs no clock.
 

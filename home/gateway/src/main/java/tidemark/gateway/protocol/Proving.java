@@ -358,8 +358,10 @@ final class Proving {
           Note.Doubt doubt = doubt(ask, look == null || isEarly ? null : look.graph());
           onProved(ask);
           if (doubt != null) {
-            // The site must not refuse a transaction that has just committed.
-            exchange.releaseCompletion();
+            // The site must not refuse a transaction that has just committed. A held write has not.
+            if (!group().holdsWrite) {
+              exchange.releaseCompletion();
+            }
             object(doubt);
           } else if (!presumed.isEmpty()) {
             presumed

@@ -1712,6 +1712,8 @@ class LostUpdatesTest {
             shop.readStaleAlone(TOTAL, ADD, Form.QUERIES);
             Overtaken write = makeTriggerDuring(shop, RawClient.query(shop.sql(query)));
             assertEquals("40001", write.errors);
+            assertEquals(
+                List.of(), write.replies.stream().filter(it -> it.startsWith("C ")).toList());
             assertEquals('I', shop.far.status);
             assertEquals("10", fronted.direct(shop.sql(TOTAL)));
             return write.hasWaited;
@@ -1746,7 +1748,7 @@ class LostUpdatesTest {
     }
   }
 
-  private record Overtaken(boolean hasWaited, String errors) {}
+  private record Overtaken(boolean hasWaited, String errors, List<String> replies) {}
 
   private static Overtaken makeTriggerDuring(Shop shop, FramedMessage... messages)
       throws Exception {
@@ -1765,7 +1767,7 @@ class LostUpdatesTest {
         () -> replies.isDone() || !fronted.direct(waiting).equals("0"));
     boolean hasWaited = !replies.isDone();
     shop.home.run("COMMIT");
-    return new Overtaken(hasWaited, errorsIn(replies.get()));
+    return new Overtaken(hasWaited, errorsIn(replies.get()), replies.get());
   }
 
   @Test
