@@ -142,12 +142,15 @@ public final class PrimaryChoice {
         reigns.clear();
         successors.clear();
       }
+      List<Host> incumbents = reigns.keySet().stream().filter(this::isIncumbent).toList();
+      List<Host> upgraded =
+          pasts.keySet().stream().filter(host -> isUpgradedSuccessor(host, pasts)).toList();
       List<Host> news =
           pasts.entrySet().stream()
               .filter(
                   each ->
                       isNews(each.getKey(), each.getValue().reign)
-                          || isUpgradedSuccessor(each.getKey(), pasts))
+                          || upgraded.contains(each.getKey()))
               .map(Map.Entry::getKey)
               .toList();
       pasts.forEach(
@@ -161,6 +164,11 @@ public final class PrimaryChoice {
               successors.put(host, past.successor);
             }
           });
+      for (Host successor : upgraded) {
+        incumbents.stream()
+            .filter(own -> !news.contains(own))
+            .forEach(own -> successors.putIfAbsent(own, successor));
+      }
       noteSuccessors();
       if (before.equals(pasts())) {
         return;
@@ -183,16 +191,19 @@ public final class PrimaryChoice {
 
   /**
    * Whether a word says that the very reigns in use here have ended, and that this host rules with
-   * a system which is new to this node. An upgrade leaves no timeline to show that.
+   * a system which is new to this node. An upgrade leaves no timeline to show that. If either node
+   * has only set the other's primary aside, that system must also be the younger.
    */
   private boolean isUpgradedSuccessor(Host host, Map<Host, Past> pasts) {
     Past claimed = Objects.requireNonNull(pasts.get(host));
+    boolean isKnown =
+        reigns.values().stream().anyMatch(known -> known.system() == claimed.reign.system());
     Predicate<Host> hasEnded =
         own -> {
           Past past = pasts.get(own);
           return past != null
               && past.successor != null
-              && !past.successor.equals(own)
+              && (isYounger(claimed.reign, reign(own)) || !(isKnown || past.successor.equals(own)))
               && past.reign.equals(reign(own));
         };
     return claimed.successor == null
@@ -229,14 +240,16 @@ public final class PrimaryChoice {
             .isPresent();
   }
 
-  /**
-   * The seat of the known one may be this node's own work. A system's id begins with the time of
-   * its making, so an upgrade gives a higher one.
-   */
+  /** A system's id begins with the time of its making, so an upgrade gives a higher one. */
+  private static boolean isYounger(Reign one, Reign other) {
+    return Long.compareUnsigned(one.system(), other.system()) > 0;
+  }
+
+  /** The seat of the known one may be this node's own work. */
   private boolean mayHaveBeenUsedAfter(Host host, Host known) {
     Primary found = seen(host);
     return found.isUsedRun
-        || (found.hasSeat && Long.compareUnsigned(found.reign.system(), reign(known).system()) > 0)
+        || (found.hasSeat && isYounger(found.reign, reign(known)))
         || (!seen(known).isUsedRun && !isBystander(host));
   }
 

@@ -478,6 +478,28 @@ class PrimaryChoiceTest {
   }
 
   @Test
+  void itLearnsThatFromANodeThatHasOnlySetTheFormerPrimaryAside() throws IOException {
+    missAFailoverAndAnUpgrade(false);
+    String stale = file.text();
+    Files.delete(folder.resolve("TIMELINES"));
+    restart();
+    Primary former = new Primary("a again", new Reign(1, 2), true, true, A, false);
+    Primary upgraded = new Primary("b", new Reign(7, 1), true, true, B, true);
+    choice.onPrimary(B, upgraded);
+    choice.onPrimary(A, former);
+    choice.onPrimary(B, upgraded);
+    String ofNewDisk = file.text();
+
+    Files.writeString(folder.resolve("TIMELINES"), stale);
+    restart();
+    choice.onPrimary(A, former);
+    failovers.add(ofNewDisk);
+    choice.onPrimary(B, upgraded);
+    choice.onPrimary(A, former);
+    assertUsed(B);
+  }
+
+  @Test
   void itUsesNeitherOnceHomeHasUsedTheOneThatItSetAside() throws IOException {
     missAFailoverAndAnUpgrade(false);
     setTheSuccessorAside(new Reign(7, 1));
