@@ -84,7 +84,6 @@ final class StaleCopy {
     if (!write.mayBeOf(table)
         || (!isOfItsTransaction
             && (write.kind() == Overwrite.Kind.DEFINE
-                || (write.isUnreadable() && !miss.isOfShownRow())
                 || (miss.reading().onlyCounts() && !write.deletes())))) {
       return false;
     } else if (write.kind() == Overwrite.Kind.INSERT) {
@@ -98,14 +97,9 @@ final class StaleCopy {
               && Conditions.mayMeet(rows, miss.reading().selected()))
           || (mayRestoreKey && !isSpared.test(rows));
     }
-    boolean isOfUnreadRow =
-        miss.kind() == Miss.Kind.APPEARED
-            && miss.inserts() == Miss.Inserts.OF_ITS_TRANSACTION
-            && write.kind() != Overwrite.Kind.UPSERT
-            && table.isKeyedBy(rows);
     return ((isOfItsTransaction && miss.kind() != Miss.Kind.CHANGED)
             ? Conditions.mayMeet(rows, miss.keys())
-            : (Conditions.mayMeet(rows, miss.rows()) && !isOfUnreadRow))
+            : Conditions.mayMeet(rows, miss.rows()))
         && miss.mayCover(rows)
         && (!write.onlyAddsAfter(miss.reading()) || write.putsBack(miss))
         && !write.checks(miss)

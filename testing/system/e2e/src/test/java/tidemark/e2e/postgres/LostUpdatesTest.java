@@ -964,6 +964,15 @@ class LostUpdatesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"UPDATE @ SET total = 1 WHERE id = 9", "SELECT @_set(9, 1)"})
+  void itHoldsForARowThatAListHasLacked(String write) throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.readStaleAlone("SELECT * FROM @ ORDER BY id", ADD_ROW, Form.QUERIES);
+      assertEquals("40001", shop.errorsOf(write));
+    }
+  }
+
   @KnownBug(failsWith = "expected: <40001> but was: <>")
   void itHoldsForWhatWasComputedFromTheFirstOfTwoCopies() throws Exception {
     try (Shop shop = new Shop()) {
