@@ -413,6 +413,37 @@ class ClusterIdentityTest {
     assertFalse(history("db-1").hasLost(kept));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void entriesThatWereNeverAppliedAreAheadOnlyIfTheyWereWhenLogged(boolean wereAhead)
+      throws IOException {
+    startWithARow();
+    cluster.stop("db-1");
+    DataDirectory directory = new DataDirectory(cluster.directory("db-1"));
+    Path mark = directory.group().resolve("applied");
+    byte[] earlier = Files.readAllBytes(mark);
+    Instant marked = Instant.now();
+    cluster.start("db-1");
+    DiskCluster.eventually(() -> Instant.now().isAfter(marked.plusSeconds(3)) ? 1 : null);
+    long last = cluster.run("INSERT INTO t VALUES (2, 'last')");
+    assertAllHave(last, "first;last");
+    cluster.stopAll();
+    // As if it had died while replaying, with the later entries only in its log.
+    Files.setLastModifiedTime(Files.write(mark, earlier), FileTime.from(marked));
+    FileUtils.deleteFully(directory.state());
+    if (wereAhead) {
+      for (Path file : DataDirectory.list(directory.log())) {
+        Files.setLastModifiedTime(file, FileTime.from(marked));
+      }
+    }
+
+    DiskDatabase.rebuild(directory.root(), 0);
+    list(1);
+    cluster.startAll();
+    long next = cluster.run("INSERT INTO t VALUES (3, 'new')");
+    assertEquals(wereAhead, next > last + TimeUnit.HOURS.toMicros(1), "tokens jump by an hour");
+  }
+
   @Test
   void aRebuildLosesTheTokensOfClocksThatWereAhead() throws IOException {
     long aheadTs = 1_000 * System.currentTimeMillis() + TimeUnit.DAYS.toMicros(1);

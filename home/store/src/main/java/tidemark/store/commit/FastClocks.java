@@ -19,9 +19,12 @@ public final class FastClocks {
    * otherwise 0. They never stand still, so the lost replicas will have kept that lead.
    */
   public static long reachedTs(long closedTs, Instant heard, Instant now) {
-    long leadMicros = closedTs - ChronoUnit.MICROS.between(Instant.EPOCH, heard);
-    return leadMicros > HARMLESS_LEAD_MICROS
+    return isAhead(closedTs, heard)
         ? closedTs + ChronoUnit.MICROS.between(heard, now) + SLACK_MICROS
         : 0;
+  }
+
+  public static boolean isAhead(long ts, Instant heard) {
+    return ts - ChronoUnit.MICROS.between(Instant.EPOCH, heard) > HARMLESS_LEAD_MICROS;
   }
 }

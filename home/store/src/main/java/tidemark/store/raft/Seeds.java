@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -94,7 +95,9 @@ public final class Seeds {
       throw new IOException(directory.root() + " is no replica's data folder");
     }
     Instant now = Instant.now();
-    Instant heard = AppliedMark.raisedAt(directory).filter(now::isAfter).orElse(now);
+    Instant marked = AppliedMark.raisedAt(directory).filter(now::isAfter).orElse(now);
+    Instant logged =
+        loggedAt(directory).filter(marked::isBefore).filter(now::isAfter).orElse(marked);
     long[] sureTs = {0};
     ObjLongConsumer<Storage> newHistory =
         (storage, committedTs) -> {
@@ -104,6 +107,9 @@ public final class Seeds {
           }
           sureTs[0] = committedTs;
           doubtTokensAbove(storage, committedTs);
+          // Entries beyond the mark came later than it. The mark's time is the surer one, though,
+          // since stopping and starting touch the log.
+          Instant heard = FastClocks.isAhead(committedTs, marked) ? marked : logged;
           Backups.beginNewHistory(
               storage, Math.max(aboveTs, FastClocks.reachedTs(closedTs, heard, now)));
         };
@@ -252,6 +258,14 @@ public final class Seeds {
         .filter(Objects::nonNull)
         .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
         .toList();
+  }
+
+  /** When the log was last written, by this machine's clock. */
+  private static Optional<Instant> loggedAt(DataDirectory directory) throws IOException {
+    List<LogSegmentPath> segments = segments(directory);
+    return segments.isEmpty()
+        ? Optional.empty()
+        : Optional.of(Files.getLastModifiedTime(segments.getLast().getPath()).toInstant());
   }
 
   private static void restartLog(Storage storage) {
