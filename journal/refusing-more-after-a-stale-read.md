@@ -17,3 +17,14 @@ With all five on, the cases of Django's `save()`, SQLAlchemy's dropped save, `ge
 The fifth is undecided. Comparing every answer had [cut busy pages](bug-busy-reads-were-slow.md) from 45,845 to 1,846 a second, and we did not time it again.
 
 Our first trial of the first rule refused only 1 of 8. The rule went by the read's verdict, and the write had come before that. The figures above leave half a second for it, so a real fix would have to wait as well.
+
+## Found last, and not tried
+
+A tester of these fixes showed two more ways, which the earlier code has too. Both have a test that is expected to fail.
+
+- A stale poll by `id = 1 AND state = 'new'` is followed by a refused save, the same poll, which is now empty, and the same save. That passes, since one refusal ends the copy of a row that has gone. We let it end so that a retry can insert the row again. Keeping the copy for updates alone is the fix to try.
+- Over 64 rows that have left a list are kept as one miss, and the first refusal ends it for all of them. Refusals would have to be kept by row, as they are for a large batch.
+
+The fix for partitions on a standby has a cost too. The site cannot prove a write independent of a read that it knows under the root's name, so even an increment is refused. We kept it, since the old bug lost commits.
+
+The simulator also gives a needless `40001` in about 1 seed of 100, to a transaction that has written nothing. It did so in 2 seeds of 100 before these fixes. In the one that we traced, home's doubt came for the Sync behind a `ROLLBACK`, and the site judged it by the writes that had been rolled back.

@@ -1091,6 +1091,30 @@ class LostUpdatesTest {
     saveAfterTheSameQuery("SELECT * FROM @ WHERE note = ''", TAKE, "SELECT");
   }
 
+  @KnownBug(failsWith = "the second row ==> expected: <40001> but was: <>")
+  void norDoesARefusalForOneOfManyLostRowsFreeTheOthers() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.reset += "; INSERT INTO @ SELECT g, 'o' || g, 0, 1, '' FROM generate_series(4, 100) g";
+      String take = TAKE.replace("id = 1", "id <= 70");
+      String poll =
+          readStaleAndAgain(shop, "SELECT id, total FROM @ WHERE note = ''", take, "SELECT");
+      assertEquals("40001", shop.errorsOf(SAVE));
+      List<String> next = List.of(poll, SAVE.replace("id = 1", "id = 2"));
+      assertEquals("40001", shop.errorsOf(next, Form.QUERIES), "the second row");
+    }
+  }
+
+  @KnownBug(failsWith = "the same save ==> expected: <40001> but was: <>")
+  void norDoesAnEmptyPollOfItsKeyFreeARefusedSave() throws Exception {
+    String poll = "SELECT id, total, note FROM @ WHERE id = 1 AND note = ''";
+    String save = "UPDATE @ SET total = 0, note = '' WHERE id = 1";
+    try (Shop shop = new Shop()) {
+      shop.readStaleAlone(poll, TAKE, Form.QUERIES);
+      assertEquals("40001", shop.errorsOf(save));
+      assertEquals("40001", shop.errorsOf(List.of(poll, save), Form.QUERIES), "the same save");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {70, 700})
   void norOneThatHasLostManyRows(int lost) throws Exception {

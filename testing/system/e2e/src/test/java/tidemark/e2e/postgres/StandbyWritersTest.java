@@ -145,6 +145,12 @@ class StandbyWritersTest {
     assertEquals("40001", value("UPDATE left_out SET n = 5 WHERE id = 1"));
   }
 
+  @KnownBug(failsWith = "but was: <40001>")
+  void anIncrementOfAPartitionsRowNeedsNoFreshRead() throws Exception {
+    readMissing("SELECT n FROM part WHERE id = 1 AND random() < 2", "UPDATE part SET n = n + 10");
+    assertEquals("", value("UPDATE part SET n = n + 1 WHERE id = 1"));
+  }
+
   @ParameterizedTest
   @CsvSource({"part,part", "part,whole", "heir,elder", "elder,heir"})
   void norDoesAnotherNameOfTheSameRow(String read, String written) throws Exception {
