@@ -27,3 +27,5 @@ one if home had yet to read the routines, and one if five moves of an address we
 **A known bug that did not show.** A third build failed because the test of a needless `57P01` passed. That was [a bug of the product](bug-traces-erased-late.md), which had hidden the known one. Any known bug that needs a race can miss a try as well, and a pass in one try is no evidence that it is gone. We considered counting a pass as skipped, but a mark would then outlive its bug. So `@KnownBug` now runs a test that passes again, and fails the build at the third pass in a row. A failure for another reason still fails it at once. We ran all 83 such tests three times each, on a busy machine. None passed, and ten could not run twice on one server, which we mended.
 
 **Two more.** `SameAnswersTest` asked for `lastval()` before its session had earned a reserved connection, and `OutcomesTest` logged in before a healed link was up. Both now wait for that.
+
+**A read of the clock that kept itself out of the site.** `ProofTest` twice found `SELECT * FROM recent` passed through for 30 s, on a busy machine. We first suspected that the view's text had not been read. Repeating that part of its script under load showed the reason in `why_not_local`: the site lacked PostgreSQL's time. A read of `now()` needs a seal from after its session's last passed-through statement, and a site that is as near as this one does not wait for it. The test asked again every 100 ms, so whenever seals took longer than that, each try sent the next one home. Its pauses now grow, within the same 30 s.

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import tidemark.simulator.routed.FallingBack;
 import tidemark.simulator.routed.RoutedRun;
+import tidemark.testkit.KnownBug;
 
 class RoutedRunTest {
   private static final int SEEDS = 15;
@@ -62,6 +63,12 @@ class RoutedRunTest {
   @Test
   void soIsOneThatRunsLateAfterAFailover() {
     assertTrue(RoutedRun.runWithTwoClusters(2816).getOrDefault("primaries started", 0L) > 0);
+  }
+
+  /** About one seed in 200 shows it, so another change to the run can call for another seed. */
+  @KnownBug(failsWith = "\\[] fails with 40001")
+  void aRollbackIsNeverRefused() {
+    assertTrue(RoutedRun.run(213).getOrDefault("answers from postgres", 0L) > 0);
   }
 
   @Test

@@ -207,7 +207,8 @@ class ProofTest {
       if (System.nanoTime() > deadlineNanos) {
         return "it was passed through";
       }
-      Thread.sleep(round == 0 ? Duration.ZERO : PAUSE);
+      // A read of the clock that was passed through sends the next there too, until a seal follows.
+      Thread.sleep(PAUSE.multipliedBy(round));
     }
   }
 
