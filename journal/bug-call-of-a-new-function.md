@@ -12,6 +12,6 @@
 
 **Cost.** Home takes one more look at its catalog for such a query, while the session has a read in doubt. Where home doubts all code, as beside a compiled operator that may write, the query takes another round trip.
 
-**Open.** A new function whose SQL is computed still passes. Home's doubt of it is the same as that of the escaped name, and refusing those is the fix that was undone.
+**A second fix.** A new function still passed if its SQL was computed. A tester found that it also did if its table had an audit trigger with `EXECUTE`. Home names no tables for either, just as for the escaped name. So its doubt now also says whether the query calls a routine that may write and is newer than the site's catalog. That refuses the query too, at the cost of one byte in that message.
 
-**Tests.** In `LostUpdatesTest`, `itHoldsOutsideATransactionForAFunctionOfWhichTheSiteHasNotHeard` and `andForOneThatHasJustBeenChangedToWrite`. `andForANewOneThatComputesItsWrite` shows what is open.
+**Tests.** In `LostUpdatesTest`, `itHoldsOutsideATransactionForAFunctionOfWhichTheSiteHasNotHeard`, `andForOneThatHasJustBeenChangedToWrite` and `andForANewOneThatComputesItsWrite`.

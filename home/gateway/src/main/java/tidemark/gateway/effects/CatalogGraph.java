@@ -334,9 +334,24 @@ public final class CatalogGraph {
    * @param isKnown whether that catalog has all from before a position of the WAL
    */
   public boolean hasNewsFor(Code code, LongPredicate isKnown) {
+    return !isKnown.test(position) && !isKnown.test(lastChangeOf(namesReachedBy(code)));
+  }
+
+  /** Whether some code calls a routine that may write, and that has such news behind it. */
+  public boolean callsNewWriter(Code code, LongPredicate isKnown) {
     return !isKnown.test(position)
-        && !isKnown.test(
-            namesReachedBy(code).stream().mapToLong(name -> ages.of(name.name())).max().orElse(0));
+        && code.names.stream()
+            .filter(name -> name.use() == Use.CALL || name.use() == Use.GIVE)
+            .filter(nodes::containsKey)
+            .map(List::of)
+            .anyMatch(
+                call ->
+                    !isKnown.test(lastChangeOf(reachedFrom(call, _ -> true)))
+                        && mayWrite(call, /* readsMayWrite= */ false));
+  }
+
+  private long lastChangeOf(Set<Name> names) {
+    return names.stream().mapToLong(name -> ages.of(name.name())).max().orElse(0);
   }
 
   /** Whether some code may write where no site looks, as by an operator or a stable routine. */

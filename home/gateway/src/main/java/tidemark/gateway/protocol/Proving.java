@@ -98,7 +98,7 @@ final class Proving {
       beforeCommit = null;
     } else if (!isInBlock || !canCut(query, ask)) {
       beforeCommit = null;
-      object(new Note.Doubt(Doings.ANYTHING));
+      object(new Note.Doubt(Doings.ANYTHING, false));
       return true;
     }
     return false;

@@ -1,6 +1,7 @@
 package tidemark.gateway.verdict;
 
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tidemark.gateway.effects.CatalogGraph;
@@ -28,21 +29,25 @@ public final class SiteCatalog {
       LongUnaryOperator tokenOf) {
     if (ask.catalogTs() == 0) {
       return null;
-    } else if (graph == null || graph.hidesWritesAnywhere()) {
-      return new Note.Doubt(Doings.ANYTHING);
+    } else if (graph == null) {
+      return new Note.Doubt(Doings.ANYTHING, false);
     }
     Code code = transcript.codeWith(ask.query());
-    if (graph.mayMissCallsOf(code, transcript.graphBefore)
+    LongPredicate isKnown = position -> tokenOf.applyAsLong(position) <= ask.catalogTs();
+    if (graph.hidesWritesAnywhere()
+        || graph.mayMissCallsOf(code, transcript.graphBefore)
         || (!graph.agreesOn(code, transcript.graphBefore)
             && transcript.graphBefore.hidesWritesOf(code))) {
-      return new Note.Doubt(Doings.ANYTHING);
+      return new Note.Doubt(Doings.ANYTHING, graph.callsNewWriter(code, isKnown));
     }
     if (ask.catalogTs() != Note.Prove.NO_CATALOG
         && !graph.hidesWritesOf(code)
-        && !graph.hasNewsFor(code, position -> tokenOf.applyAsLong(position) <= ask.catalogTs())) {
+        && !graph.hasNewsFor(code, isKnown)) {
       return null;
     }
     Doings doings = new Doings(graph.consequencesOf(code).written(), List.of(), false);
-    return doings.mayHaveWritten() ? new Note.Doubt(doings) : null;
+    return doings.mayHaveWritten()
+        ? new Note.Doubt(doings, graph.callsNewWriter(code, isKnown))
+        : null;
   }
 }

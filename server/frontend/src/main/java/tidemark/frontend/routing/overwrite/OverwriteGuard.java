@@ -127,7 +127,7 @@ public final class OverwriteGuard {
 
   /**
    * Whether all that rests on that catalog is calls which only read by it. Those are refused only
-   * if home names tables that they write, since it also doubts what it merely cannot read.
+   * if home finds a writer among them, since it also doubts what it merely cannot read.
    */
   private boolean onlySeemsToRead;
 
@@ -594,7 +594,7 @@ public final class OverwriteGuard {
         named != null && now != null && loads.all().allMatch(load -> load.knewAll(named, now))
             ? named
             : null;
-    isDoubtIdle = named == null && onlySeemsToRead;
+    isDoubtIdle = named == null && onlySeemsToRead && !doubt.callsNewWriter();
     doubtedNanos = client.routing.nowNanos() | 1;
   }
 

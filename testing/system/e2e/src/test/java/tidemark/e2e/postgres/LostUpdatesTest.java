@@ -1432,7 +1432,7 @@ class LostUpdatesTest {
     callThriceBeforeTheSiteHearsOf("@_old()", "RETURN @_set(1, 1)");
   }
 
-  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  @Test
   void andForANewOneThatComputesItsWrite() throws Exception {
     callThriceBeforeTheSiteHearsOf(
         "@_new()",
