@@ -10,6 +10,7 @@ among [the known issues](../docs/known-issues.md).
 - [`/v1/query` gave a plain error for a query that had committed a write](bug-http-view-that-writes.md)
 - [`/v1/query` said "try again" to a request that had committed](bug-http-error-after-a-commit.md)
 - [`backup` and `restore` succeeded on damaged and incomplete copies](bug-unchecked-backups.md)
+- [`CLOSE ALL` left a site's portal open](bug-close-all-left-a-sites-portal.md)
 - [`FETCH ABSOLUTE` gave a later row of a half-fetched portal](bug-portal-lost-its-row-numbers.md)
 - [`idle_session_timeout` ended a session that was never idle](bug-idle-timeout-of-a-resting-connection.md)
 - [`lastval()` failed once a full pool had handed its connection on](bug-lastval-in-a-full-pool.md)
@@ -41,6 +42,7 @@ among [the known issues](../docs/known-issues.md).
 - [A bulk update ends results that none of its rows belongs to](bug-bulk-update-ends-results.md)
 - [A burst of notifications stalled other sessions' results](bug-burst-of-notifications.md)
 - [A burst of silent connections stopped a home node](bug-connections-took-every-file.md)
+- [A cache stayed with the second home after others had gone back](bug-cache-ignored-word-of-a-move-back.md)
 - [A cache that had been stopped was no witness of set-back folders](bug-stopped-cache-no-witness.md)
 - [A cache that had not joined the log failed every statement that also asked for the token](bug-token-at-an-unjoined-cache.md)
 - [A cache that started while the mirror could not follow passed nothing through](bug-cache-that-cannot-join.md)
@@ -88,6 +90,7 @@ among [the known issues](../docs/known-issues.md).
 - [A half-fetched portal could hang its session, or fail a transaction that only read](bug-portals-that-were-handed-over.md)
 - [A harmless call got `40001` if a token came before it in its pipeline](bug-call-behind-a-token.md)
 - [A healthy neighbour missed the first write through a cache](bug-first-notice-late.md)
+- [A heartbeat failed for a minute after one stale read](bug-heartbeat-that-failed-for-a-minute.md)
 - [A helper turned a saved write into an error](bug-helper-fails-a-saved-write.md)
 - [A hidden `pg_class` pinned sessions for good, or kept them out](bug-more-hidden-catalogs.md)
 - [A hidden catalog kept roles out, or made their writes look lost](bug-hidden-catalogs.md)
@@ -103,7 +106,10 @@ among [the known issues](../docs/known-issues.md).
 - [A home node whose election met a full disk never stood again](bug-election-never-held-again.md)
 - [A home that was resumed from a snapshot of its memory went unnoticed](bug-resumed-from-a-snapshot.md)
 - [A huge row was held whole, and one of over 1 GB was tried five times](bug-huge-rows.md)
+- [A hung proxy kept the rows of a write that commits by itself locked](bug-hung-proxy-kept-rows-locked.md)
+- [A job that read its 5 MB list again failed once for each changed row](bug-job-that-restarted-for-each-row.md)
 - [A kept answer outlived a short-lived right, policy or partition](bug-answer-outlived-what-came-and-went.md)
+- [A killed cache's write committed after its retry](bug-killed-caches-write-came-last.md)
 - [A large commit crossed a thin link ten times and more](bug-large-commit-copies.md)
 - [A leader that alone could not reach the promoted standby kept the lead](bug-leader-missed-a-failover.md)
 - [A leader whose disk failed its reads kept the lead](bug-unreadable-disk-kept-the-lead.md)
@@ -144,6 +150,8 @@ among [the known issues](../docs/known-issues.md).
 - [A paused home node kept the locks of a role at its connection limit](bug-locks-of-a-role-at-its-limit.md)
 - [A pipeline took a round trip for each query that home objected to](bug-pipeline-objections.md)
 - [A pipelined read was answered for a tenant whose SET had been rolled back](bug-read-ahead-under-a-lost-setting.md)
+- [A poll excused a write by the column that it sorted or selected by](bug-poll-by-the-column-that-is-written.md)
+- [A poll that had lost over 64 rows excused a write to one of them](bug-poll-that-lost-many-rows.md)
 - [A poll that showed another row counted as a second read](bug-poll-that-showed-another-row.md)
 - [A pool saved a stale copy on another connection](bug-stale-copy-on-another-connection.md)
 - [A pool's next connection missed what its own write had seen](bug-read-passed-a-write.md)
@@ -159,9 +167,11 @@ among [the known issues](../docs/known-issues.md).
 - [A read beside a cleared token missed its role's write](bug-cleared-token-beside-a-read.md)
 - [A read had no answer 5 s after it was sent](bug-late-read-after-failovers.md)
 - [A read missed a write through a cache that its site did not know](bug-write-through-an-unknown-cache.md)
+- [A read of another table freed a batch's refused save](bug-batch-freed-by-another-table.md)
 - [A read queued as the write that had its name before](bug-read-queued-as-a-write.md)
 - [A read that had waited for home took over 5 s if home was lost again](bug-late-after-two-faults.md)
 - [A read waited for as long as a standby's process was paused](bug-paused-backend-of-a-standby.md)
+- [A rebuild took a replica's replay for a fast clock](bug-rebuild-took-replay-for-fast-clock.md)
 - [A refusal that the client never heard excused its stale write](bug-refusal-that-nobody-heard.md)
 - [A refused save of one row of a long list committed when it was sent again](bug-resent-save-from-a-long-list.md)
 - [A refused value passed when it was sent again in a spelling that sites cannot read](bug-refused-value-in-another-spelling.md)
@@ -181,7 +191,9 @@ among [the known issues](../docs/known-issues.md).
 - [A restore through Tidemark kept tables out of the sites for an hour](bug-restore-held-the-mirror-back.md)
 - [A retry that had read again got a second `40001`](bug-retry-refused-again.md)
 - [A retry that read and wrote in one pipeline kept failing](bug-pipelined-retry-kept-failing.md)
+- [A retry that sought its row by a unique column failed for 10 s](bug-retry-by-a-unique-column.md)
 - [A retry's read-only snapshot was stale, and counted as fresh](bug-snapshot-that-passed-for-fresh.md)
+- [A returning home node took the whole cluster back to the former primary](bug-returning-node-moved-the-cluster.md)
 - [A role ran on plans that another role had made](bug-plans-of-another-role.md)
 - [A role that may not call `set_config` or `version` was locked out](bug-locked-out-by-withdrawn-functions.md)
 - [A role that was changed and put back between two looks was missed](bug-role-changed-and-put-back.md)
@@ -197,6 +209,7 @@ among [the known issues](../docs/known-issues.md).
 - [A session got the rights of any role that later had its role's name](bug-role-held-by-name.md)
 - [A session got what a login trigger had set for an earlier login](bug-login-trigger-of-an-earlier-login.md)
 - [A session lost its role when its settings were restored](bug-role-lost-on-restoring.md)
+- [A session timed out as idle between a Flush and its Sync](bug-flushed-session-timed-out.md)
 - [A session's own token was refused after two failovers in quick succession](bug-foreseen-token-outlived-its-server.md)
 - [A SET LOCAL ROLE that the site followed was replayed by name](bug-local-role-replayed-by-name.md)
 - [A setting in two spellings showed another tenant's rows](bug-setting-in-two-spellings.md)
@@ -206,6 +219,7 @@ among [the known issues](../docs/known-issues.md).
 - [A setting was lost in silence if the code that made it showed no sign](bug-unread-code-without-signs.md)
 - [A short `statement_timeout` failed a statement that had finished](bug-review-under-a-short-timeout.md)
 - [A short stall of a gateway failed the writes in its queue](bug-queued-writes-and-a-stalled-gateway.md)
+- [A silent primary passed for a running one, and the caches did not move](bug-silent-primary-passed-for-unfenced.md)
 - [A site confirmed a commit that PostgreSQL never made](bug-commit-confirmed-in-site.md)
 - [A site joined a later catalog with earlier rows](bug-catalog-ahead-of-rows.md)
 - [A site kept what an older session read under a policy that had been edited by hand](bug-old-policys-answer-was-kept.md)
@@ -279,6 +293,7 @@ among [the known issues](../docs/known-issues.md).
 - [A write got `53000` in a queue that moved, because its new connection was slow to come](bug-slow-login-in-a-moving-queue.md)
 - [A write in doubt replaced its role's later write, if either was `SELECT f()`](bug-query-in-doubt-came-last.md)
 - [A write in doubt started late, and replaced a write of another role](bug-late-write-replaced-anothers.md)
+- [A write replaced a new row that a stale list had lacked](bug-row-that-a-list-lacked.md)
 - [A write that had waited for PostgreSQL got its error after 5 s](bug-doubt-outlasted-the-deadline.md)
 - [A write that lies in a stopped server process's socket starts late](bug-write-in-a-stopped-servers-socket.md)
 - [A write that should have been skipped was run](bug-skipped-write-ran.md)
@@ -296,6 +311,7 @@ among [the known issues](../docs/known-issues.md).
 - [After a reset in a routine, `application_name` was empty](bug-name-blank-after-a-routine.md)
 - [After a reset, `application_name` was empty until the transaction ended](bug-name-blank-until-the-commit.md)
 - [After a restore, the mirror waited until somebody wrote](bug-idle-restore.md)
+- [After a trial promotion, caches still came to use the trial server](bug-tie-between-homes-passed-for-a-move.md)
 - [After an adoption and a removal, a promoted standby was ignored](bug-erased-adoption.md)
 - [After DROP COLUMN, deleted rows came back](bug-index-on-a-dropped-column.md)
 - [After one failed sync, the built-in database confirmed writes on a log with a hole](bug-sync-that-failed-once.md)
@@ -401,6 +417,7 @@ among [the known issues](../docs/known-issues.md).
 - [Sessions whose tokens had expired were starved, or ended without need](bug-expired-tokens-starve-sessions.md)
 - [Setting a home node's clock forward stopped its running statements](bug-clock-step-stopped-statements.md)
 - [Setting a password to what it already was refused logins, and ends sessions](bug-same-password-new-salt.md)
+- [Several kinds of write still went to PostgreSQL with their commit](bug-more-writes-went-with-their-commit.md)
 - [SIGHUP killed a node that was starting](bug-early-reload-killed-a-node.md)
 - [Sites misread two kinds of view](bug-misread-views.md)
 - [Sites missed an `UPDATE` of `pg_aggregate`](bug-catalog-edited-by-hand.md)

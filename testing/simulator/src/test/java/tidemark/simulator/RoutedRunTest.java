@@ -71,6 +71,11 @@ class RoutedRunTest {
     assertTrue(RoutedRun.run(213).getOrDefault("answers from postgres", 0L) > 0);
   }
 
+  @KnownBug(failsWith = "ANSWER_IN_TIME")
+  void aWriteIsAnsweredInTimeThroughRepeatedRestartsAndAPowerLoss() {
+    assertTrue(RoutedRun.run(3629).getOrDefault("primaries started", 0L) > 0);
+  }
+
   @Test
   void aSeedGivesTheSameRunAgain() {
     assertEquals(RoutedRun.run(1), RoutedRun.run(1));
