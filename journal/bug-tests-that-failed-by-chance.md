@@ -29,3 +29,5 @@ one if home had yet to read the routines, and one if five moves of an address we
 **Two more.** `SameAnswersTest` asked for `lastval()` before its session had earned a reserved connection, and `OutcomesTest` logged in before a healed link was up. Both now wait for that.
 
 **A read of the clock that kept itself out of the site.** `ProofTest` twice found `SELECT * FROM recent` passed through for 30 s, on a busy machine. We first suspected that the view's text had not been read. Repeating that part of its script under load showed the reason in `why_not_local`: the site lacked PostgreSQL's time. A read of `now()` needs a seal from after its session's last passed-through statement, and a site that is as near as this one does not wait for it. The test asked again every 100 ms, so whenever seals took longer than that, each try sent the next one home. Its pauses now grow, within the same 30 s.
+
+**Five needless refusals at once.** In one full run, five of the eight stories of `LostUpdatesTest` that only the log can clear got `40001`, all in their first form, some seconds after the mirror's first copy. The log cannot clear a write beside a change of the catalog, so we take it that one such change reached all five. We did not find which. Vacuuming and analysing the catalog beside them did not repeat it. Those stories now start once the other harmless ones have ended, and demand the same as before.

@@ -555,10 +555,10 @@ class LostUpdatesTest {
       HARMLESS
           .subList(0, HARMLESS.size() - 1)
           .forEach(story -> checks.add(threads.submit(() -> play(story, all, ""))));
+      awaitAll(checks);
+      // These need a catalog at rest, which it may not be while the mirror is new.
       HARMLESS_BY_LOG.forEach(story -> checks.add(threads.submit(() -> play(story, all, ""))));
-      for (Future<String> check : checks) {
-        check.get();
-      }
+      awaitAll(checks);
       checks.add(threads.submit(() -> play(HARMLESS.getLast(), all, "")));
       LOSING.forEach(story -> checks.add(threads.submit(() -> play(story, all, "40001"))));
     }
@@ -567,6 +567,12 @@ class LostUpdatesTest {
       wrong.append(check.get());
     }
     assertEquals("", wrong.toString());
+  }
+
+  private static void awaitAll(List<Future<String>> checks) throws Exception {
+    for (Future<String> check : checks) {
+      check.get();
+    }
   }
 
   @KnownBug(failsWith = "but was: <\\[.*40001")
