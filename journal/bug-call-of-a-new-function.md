@@ -15,3 +15,5 @@
 **A second fix.** A new function still passed if its SQL was computed. A tester found that it also did if its table had an audit trigger with `EXECUTE`. Home names no tables for either, just as for the escaped name. So its doubt now also says whether the query calls a routine that may write and is newer than the site's catalog. That refuses the query too, at the cost of one byte in that message.
 
 **Tests.** In `LostUpdatesTest`, `itHoldsOutsideATransactionForAFunctionOfWhichTheSiteHasNotHeard`, `andForOneThatHasJustBeenChangedToWrite` and `andForANewOneThatComputesItsWrite`.
+
+**Open.** A tester of the second fix called such a function through a new view, and by an escaped name. Both undid a commit. We have not tried a fix. `andForSuchAOneUnderAnEscapedName` is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** Both are deleted. A write by key to another row still passes, since the second look or the log shows that the missed commit did not touch it.
 
-**Cost.** A function that may write a table now gets `40001` after its connection has read a list that missed a new row there, until that is read again. No test of needless errors failed for it.
+**Cost.** A function that may write a table now gets `40001` after its connection has read a list that missed a new row there, until that is read again. No test of needless errors failed for it, but a tester then showed more: computed SQL on any table fails likewise, and a claim by `FOR UPDATE SKIP LOCKED` fails once. We kept the fix, since the old bug lost commits.
 
 **Test.** `LostUpdatesTest.itHoldsForARowThatAListHasLacked`, whose two cases committed before.

@@ -979,6 +979,14 @@ class LostUpdatesTest {
     }
   }
 
+  @KnownBug(failsWith = "expected: <> but was: <40001>")
+  void butAFunctionThatOnlyInsertsNeedsNoFreshList() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.readStaleAlone(LINES, ADD_LINE, Form.QUERIES);
+      assertEquals("", shop.errorsOf("SELECT @_log(8)"));
+    }
+  }
+
   @KnownBug(failsWith = "expected: <40001> but was: <>")
   void itHoldsForWhatWasComputedFromTheFirstOfTwoCopies() throws Exception {
     try (Shop shop = new Shop()) {
@@ -1436,6 +1444,13 @@ class LostUpdatesTest {
   @Test
   void andForOneThatHasJustBeenChangedToWrite() throws Exception {
     callThriceBeforeTheSiteHearsOf("@_old()", "RETURN @_set(1, 1)");
+  }
+
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  void andForSuchAOneUnderAnEscapedName() throws Exception {
+    callThriceBeforeTheSiteHearsOf(
+        "U&\"@\\005Fnew\"()",
+        "LANGUAGE plpgsql AS $$ BEGIN EXECUTE lower('UP' || 'DATE @ SET total = 1'); RETURN 1; END $$");
   }
 
   @Test
