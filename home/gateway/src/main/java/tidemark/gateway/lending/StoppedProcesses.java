@@ -23,6 +23,17 @@ public final class StoppedProcesses {
     UNKNOWN
   }
 
+  /** What can be learnt of one process. */
+  public interface Watched {
+    /** It changes whenever anything passes on its connection. */
+    long transfers();
+
+    /** Asks PostgreSQL for a sign of life, and counts those so far. Even an error is one. */
+    long knock();
+
+    void examine(boolean isInTransaction, Consumer<Finding> then);
+  }
+
   private static final long BETWEEN_KNOCKS_NANOS = Scheduler.SECONDS / 2;
 
   private final Pool pool;
@@ -36,8 +47,26 @@ public final class StoppedProcesses {
     this.probe = probe;
   }
 
-  /** Asks PostgreSQL for a sign of life, and counts those so far. Even an error is one. */
-  public long knock(ServerConnection connection) {
+  public Watched watch(ServerConnection connection) {
+    return new Watched() {
+      @Override
+      public long transfers() {
+        return connection.transfers();
+      }
+
+      @Override
+      public long knock() {
+        return StoppedProcesses.this.knock(connection);
+      }
+
+      @Override
+      public void examine(boolean isInTransaction, Consumer<Finding> then) {
+        StoppedProcesses.this.examine(connection, isInTransaction, then);
+      }
+    };
+  }
+
+  private long knock(ServerConnection connection) {
     if (pool.scheduler.nowNanos() >= nextKnockNanos) {
       nextKnockNanos = Long.MAX_VALUE;
       probe.find(
@@ -51,7 +80,7 @@ public final class StoppedProcesses {
   }
 
   /** Its login takes an idle connection's place in a full pool, or else goes beyond the pool. */
-  public void examine(
+  private void examine(
       ServerConnection connection, boolean isInTransaction, Consumer<Finding> then) {
     probe.findIfIdle(
         connection.pid(),

@@ -134,7 +134,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     preparations = new Preparations(pool, connection, state, this);
     clearances = new Clearances(connection, this, state.applicationName);
     cancel = new Cancel(pool.scheduler, this::requestCancel);
-    vigil = new Vigil(pool.scheduler, pool.stopped, connection);
+    vigil = new Vigil(pool.scheduler, pool.stopped.watch(connection));
     transaction = new Transaction(pool, connection, state);
     proving = new Proving(pool, connection, owner, this, clearances, errands, awaited);
     connection.handOver(this);

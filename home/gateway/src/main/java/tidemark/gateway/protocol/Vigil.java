@@ -1,9 +1,8 @@
 package tidemark.gateway.protocol;
 
 import tidemark.core.Scheduler;
-import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.lending.StoppedProcesses;
 import tidemark.gateway.lending.StoppedProcesses.Finding;
+import tidemark.gateway.lending.StoppedProcesses.Watched;
 
 /** Has a process examined once it has long owed an answer, and says when to give it up. */
 final class Vigil {
@@ -22,8 +21,7 @@ final class Vigil {
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Scheduler scheduler;
-  private final StoppedProcesses processes;
-  private final ServerConnection connection;
+  private final Watched process;
   private long transfers = -1;
   private long serversAnswers = -1;
   private long tickNanos;
@@ -34,10 +32,9 @@ final class Vigil {
   private long giveUpAtNanos;
   private long serverHeardAtNanos;
 
-  Vigil(Scheduler scheduler, StoppedProcesses processes, ServerConnection connection) {
+  Vigil(Scheduler scheduler, Watched process) {
     this.scheduler = scheduler;
-    this.processes = processes;
-    this.connection = connection;
+    this.process = process;
   }
 
   /** Call it at each tick at which PostgreSQL is waited for. Says whether that is overdue. */
@@ -45,8 +42,8 @@ final class Vigil {
     long nowNanos = scheduler.nowNanos();
     silentNanos += Math.min(nowNanos - tickNanos, LONGEST_TICK_NANOS);
     tickNanos = nowNanos;
-    if (transfers != connection.transfers()) {
-      transfers = connection.transfers();
+    if (transfers != process.transfers()) {
+      transfers = process.transfers();
       silentNanos = 0;
       askAtNanos = ASKING_NANOS;
       giveUpAtNanos = NEVER;
@@ -57,7 +54,7 @@ final class Vigil {
 
   /** Whether nothing at all comes from PostgreSQL, as behind a proxy that hangs. */
   boolean findsServerMute() {
-    long answers = processes.knock(connection);
+    long answers = process.knock();
     if (answers != serversAnswers) {
       serversAnswers = answers;
       serverHeardAtNanos = silentNanos;
@@ -69,7 +66,7 @@ final class Vigil {
     if (silentNanos >= askAtNanos) {
       askAtNanos = NEVER;
       long askedAt = transfers;
-      processes.examine(connection, isInTransaction, finding -> onFinding(askedAt, finding));
+      process.examine(isInTransaction, finding -> onFinding(askedAt, finding));
     }
     return silentNanos >= giveUpAtNanos;
   }

@@ -12,6 +12,7 @@ import static tidemark.e2e.postgres.RawClient.valuesIn;
 
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,6 +44,12 @@ class AbandonedWritesTest {
 
   /** A stall of home's own can end a session, which hides a bug. The first failure ends them. */
   private static final int TRIES_PAST_STALLS = 10;
+
+  /** For what a known bug keeps from coming. The gateway's own tests check when an error is due. */
+  private static final Duration PROMISED = Duration.ofMillis(5_500);
+
+  /** The process stays stopped for all that time. */
+  private static final Duration PATIENCE = Duration.ofSeconds(50);
 
   private static final String SCHEMA =
       """
@@ -214,11 +221,20 @@ class AbandonedWritesTest {
     }
   }
 
-  private static List<RawClient> openTransactions(int count) throws IOException {
+  private static List<RawClient> openTransactions(int count) throws InterruptedException {
     List<RawClient> clients = new ArrayList<>();
     while (clients.size() < count) {
-      clients.add(connect());
-      assertEquals("7", valuesIn(clients.getLast().run("BEGIN; SELECT 7 FROM txid_current()")));
+      // An earlier test's process keeps its place in the pool until home has seen it go.
+      Eventually.expect(
+          "a transaction",
+          () -> {
+            RawClient client = connect();
+            if (valuesIn(client.run("BEGIN; SELECT 7 FROM txid_current()")).equals("7")) {
+              return clients.add(client);
+            }
+            client.close();
+            return false;
+          });
     }
     return clients;
   }
@@ -228,7 +244,7 @@ class AbandonedWritesTest {
       String pid = valuesIn(client.run("BEGIN; SELECT pg_backend_pid() FROM txid_current()"));
       stopAt(IDLE, pid);
       try {
-        assertTrue(isAnswered(client, request), "no answer in time");
+        assertTrue(isAnswered(client, PATIENCE, request), "no answer in time");
       } finally {
         fronted.direct("SELECT pg_terminate_backend(" + pid + ")");
         wakeAndAwaitEnd(pid);
@@ -239,24 +255,24 @@ class AbandonedWritesTest {
   @Test
   void soDoesOneWhoseRoleCannotLogIn() throws Exception {
     for (int tries = 0; tries < 3; tries++) {
-      assertAnsweredWithoutALogin("");
+      assertAnsweredWithoutALogin("", PATIENCE);
     }
   }
 
   @KnownBug(failsWith = "no answer in time")
   void andSoInATransaction() throws Exception {
     for (int tries = 0; tries < TRIES_PAST_STALLS; tries++) {
-      assertAnsweredWithoutALogin("BEGIN; UPDATE t SET v = 'old' WHERE id = 2");
+      assertAnsweredWithoutALogin("BEGIN; UPDATE t SET v = 'old' WHERE id = 2", PROMISED);
     }
   }
 
-  private void assertAnsweredWithoutALogin(String earlier) throws Exception {
+  private void assertAnsweredWithoutALogin(String earlier, Duration limit) throws Exception {
     awaitHome();
     try (RawClient client = connect()) {
       String pid = stopProcessOf(client, earlier);
       try {
         fronted.direct("ALTER ROLE clerk CONNECTION LIMIT 1");
-        assertTrue(isWriteAnswered(client), "no answer in time");
+        assertTrue(isWriteAnswered(client, limit), "no answer in time");
       } finally {
         fronted.direct("ALTER ROLE clerk CONNECTION LIMIT -1");
         fronted.direct("SELECT pg_terminate_backend(" + pid + ")");
@@ -274,7 +290,7 @@ class AbandonedWritesTest {
         client.send(query("UPDATE t SET v = '' FROM pg_sleep(600) WHERE id = 1"));
         stopAt("PgSleep", pid);
         try {
-          assertTrue(isAnswered(client), "no answer in time");
+          assertTrue(isAnswered(client, PROMISED), "no answer in time");
         } finally {
           fronted.direct("SELECT pg_terminate_backend(" + pid + ")");
           wakeAndAwaitEnd(pid);
@@ -365,7 +381,7 @@ class AbandonedWritesTest {
     RawClient client = connect();
     String pid = stopProcessOf(client, earlier);
     try {
-      boolean isAnswered = isWriteAnswered(client);
+      boolean isAnswered = isWriteAnswered(client, PATIENCE);
       client.close();
       Eventually.expect(
           "the session to end",
@@ -391,14 +407,15 @@ class AbandonedWritesTest {
     signal(pid, "-STOP");
   }
 
-  private static boolean isWriteAnswered(RawClient client) throws Exception {
-    return isAnswered(client, query("UPDATE t SET v = 'old' WHERE id = 1"));
+  private static boolean isWriteAnswered(RawClient client, Duration limit) throws Exception {
+    return isAnswered(client, limit, query("UPDATE t SET v = 'old' WHERE id = 1"));
   }
 
-  private static boolean isAnswered(RawClient client, FramedMessage... request) throws Exception {
+  private static boolean isAnswered(RawClient client, Duration limit, FramedMessage... request)
+      throws Exception {
     client.send(request);
     Thread reader = Thread.ofVirtual().start(new FutureTask<>(() -> client.until("E")));
-    return reader.join(Duration.ofMillis(5_500));
+    return reader.join(limit);
   }
 
   private static void wakeAndAwaitEnd(String pid) throws Exception {
@@ -438,5 +455,20 @@ class AbandonedWritesTest {
 
   private static void signal(String pid, String signal) throws Exception {
     assertEquals(0, new ProcessBuilder("kill", signal, pid).start().waitFor());
+    if (signal.equals("-STOP")) {
+      // The other threads run on until one has been given a core to take the signal.
+      Eventually.expect("the process to stop", () -> isStopped(pid));
+    }
+  }
+
+  private static boolean isStopped(String pid) throws IOException {
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc", pid, "task"))) {
+      for (Path thread : threads) {
+        if (!Files.readString(thread.resolve("status")).contains("State:\tT")) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 }
