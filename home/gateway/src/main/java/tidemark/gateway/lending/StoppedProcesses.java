@@ -39,6 +39,7 @@ public final class StoppedProcesses {
   private final Pool pool;
   private final DelayProbe probe;
   private boolean isLoggedIn;
+  private boolean isLooking;
   private long nextKnockNanos = Long.MIN_VALUE;
   private long answers;
 
@@ -75,8 +76,22 @@ public final class StoppedProcesses {
             answers++;
             nextKnockNanos = pool.scheduler.nowNanos() + BETWEEN_KNOCKS_NANOS;
           });
+    } else if (nextKnockNanos == Long.MAX_VALUE) {
+      knockElsewhere();
     }
     return answers;
+  }
+
+  /** The probe alone may be held up, and the catalog's watch has another connection. */
+  private void knockElsewhere() {
+    if (!isLooking) {
+      isLooking = true;
+      pool.watches.mirrored.look(
+          look -> {
+            isLooking = false;
+            answers += look == null ? 0 : 1;
+          });
+    }
   }
 
   /** Its login takes an idle connection's place in a full pool, or else goes beyond the pool. */
