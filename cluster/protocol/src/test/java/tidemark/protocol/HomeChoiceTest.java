@@ -1,6 +1,7 @@
 package tidemark.protocol;
 
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidemark.core.Scheduler.SECONDS;
 
@@ -221,6 +222,19 @@ class HomeChoiceTest {
     promoted = new Reign(1, 2, 100);
     assertTrue(comesToUse(running, second));
     assertFalse(usesFirst(world.start("eu-2", "eu")));
+  }
+
+  @KnownBug(failsWith = "it says that caches use another home")
+  void meanwhileNoHomeSaysThatAnotherIsUsed() {
+    first.kill();
+    first = world.start("db-1", "home");
+    HomeStanding standing = new HomeStanding(first, first, () -> original);
+    world.runFor(10 * SECONDS);
+    assertTrue(uses(running, first));
+    promoted = new Reign(1, 2);
+    world.runFor(10 * SECONDS);
+    assertFalse(uses(running, first) || uses(running, second));
+    assertNull(standing.rival(), "it says that caches use another home");
   }
 
   @Test

@@ -9,11 +9,14 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
+import tidemark.harness.Session;
+import tidemark.testkit.KnownBug;
 
 /** A client cannot tell that its simple query has run in a block of home's. */
 class HeldCommitsTest {
@@ -25,10 +28,14 @@ class HeldCommitsTest {
       CREATE TABLE kept (id int);
       CREATE FUNCTION add(text) RETURNS int LANGUAGE sql
         AS 'INSERT INTO kept VALUES ($1::int) RETURNING id';
+      CREATE FUNCTION compute(sql text, OUT answer bool) LANGUAGE plpgsql
+        AS 'BEGIN EXECUTE sql INTO answer; END';
       CREATE FUNCTION restyle() RETURNS trigger LANGUAGE plpgsql
         AS 'BEGIN SET LOCAL DateStyle = German; RETURN NEW; END';
       CREATE TRIGGER restyle BEFORE INSERT ON dated FOR EACH ROW EXECUTE FUNCTION restyle()
       """;
+
+  private static final int TRIES = 10;
 
   private static Fronted fronted;
 
@@ -100,6 +107,37 @@ class HeldCommitsTest {
       }
       far.run(define.replace("keep", "pg_temp.keep").formatted("COMMIT;"));
       assertEquals("", RawClient.valuesIn(far.run("DO 'BEGIN CALL pg_temp.keep(); END'")));
+    }
+  }
+
+  @KnownBug(failsWith = "the call ==> expected: <> but was")
+  void soMayOneThatIsGivenItWhileItsCallerWaits() throws Exception {
+    String define = "CREATE OR REPLACE PROCEDURE late() LANGUAGE plpgsql AS 'BEGIN %s END'";
+    String call =
+        "DO 'BEGIN PERFORM pg_advisory_xact_lock(1); INSERT INTO kept VALUES (2); CALL late(); END'";
+    String waiters = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted";
+    // Home holds no commit if its look at the catalog fails.
+    for (int tries = 0; tries < TRIES; tries++) {
+      try (Session migration = fronted.admin();
+          RawClient far = new RawClient(fronted.port(Fronted.FAR), "app")) {
+        fronted.direct(define.formatted(""));
+        migration.read("SELECT pg_advisory_lock(1)");
+        Future<String> error = far.runAside(call);
+        Eventually.expect("the call", () -> error.isDone() || migration.read(waiters).equals("1"));
+        fronted.direct(define.formatted("COMMIT;"));
+        migration.read("SELECT pg_advisory_unlock(1)");
+        assertEquals("", error.get(), "the call");
+      }
+    }
+  }
+
+  @KnownBug(failsWith = "the two times ==> expected: <t> but was")
+  void computedSqlSeesTheTimeOfItsStatementAsThatOfItsTransaction() throws Exception {
+    String compare = "SELECT compute('SELECT now() = statement_' || 'time' || 'stamp()')";
+    try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      for (int tries = 0; tries < TRIES; tries++) {
+        assertEquals("t", RawClient.valuesIn(far.run(compare)), "the two times");
+      }
     }
   }
 

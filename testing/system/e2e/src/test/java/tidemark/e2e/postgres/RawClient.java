@@ -12,6 +12,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import tidemark.core.ByteWriter;
 import tidemark.passthrough.wire.Awaited;
@@ -163,6 +165,13 @@ final class RawClient implements AutoCloseable {
 
   List<String> run(String sql) throws IOException {
     return exchange(query(sql));
+  }
+
+  /** Gives the values or the error of a query that the test will hold up. */
+  Future<String> runAside(String sql) {
+    FutureTask<String> values = new FutureTask<>(() -> valuesIn(run(sql)));
+    Thread.ofVirtual().start(values);
+    return values;
   }
 
   /** The answers up to one of these types, without those about Tidemark's own parameters. */

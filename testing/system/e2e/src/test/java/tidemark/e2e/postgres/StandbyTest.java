@@ -460,9 +460,7 @@ class StandbyTest {
 
   @Test
   void aTransactionsTimeoutEndsALoneQueryThere() throws Exception {
-    assumeTrue(
-        Integer.parseInt(fronted.direct("SELECT current_setting('server_version_num')"))
-            >= 17_0000);
+    assumeTransactionTimeouts();
     Eventually.expect(
         "the session to end",
         () -> {
@@ -472,6 +470,27 @@ class StandbyTest {
             return Groups.answers(client).equals(List.of("25P04"));
           }
         });
+  }
+
+  @KnownBug(failsWith = "the transaction outlasted its timeout")
+  void itCountsAllQueriesOfTheMessageThatBeginsIt() throws Exception {
+    assumeTransactionTimeouts();
+    // A try that goes home is ended in time.
+    for (int tries = 0; tries < 10; tries++) {
+      awaitStandby();
+      try (RawClient client = new RawClient(fronted.port(Fronted.FAR), "app")) {
+        client.run("SET transaction_timeout = 2000");
+        client.send(query("BEGIN;" + "SELECT pg_sleep(0.5);".repeat(5) + "COMMIT"));
+        assertNotEquals(
+            "COMMIT", Groups.answers(client).getLast(), "the transaction outlasted its timeout");
+      }
+    }
+  }
+
+  private static void assumeTransactionTimeouts() throws SQLException {
+    assumeTrue(
+        Integer.parseInt(fronted.direct("SELECT current_setting('server_version_num')"))
+            >= 17_0000);
   }
 
   /** The SQLSTATE, or none. A message that has gone home gives something else. */
