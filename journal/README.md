@@ -199,6 +199,7 @@ model, which had not written the code in question.
 - [The promises, held against a recorded load](promises-under-faults.md)
 - [Which of the admitted differences are bugs](differences-and-holes.md)
 - [What the fixes for stale reads cost](cost-of-correctness.md)
+- [Running tests without their fixes](tests-without-their-fixes.md)
 - [Comparing answers with PostgreSQL](comparing-with-postgresql.md)
 - [Generated sessions](generated-sessions.md)
 - [Values against PostgreSQL's regression SQL](values-against-postgresql.md)
