@@ -1,11 +1,11 @@
-# The tests of a stopped process raced a clock
+# The tests of a stopped process raced a signal and the pool
 
 **Found by** reading them. None had failed by chance.
 
-**Cause.** Each try gave a whole cluster 5.5 s for an error that is due after about 4 s, so a stall of under 2 s would have failed the build. One test also took home for stopped as soon as the signal had been sent, and two expected the whole pool to be free just after another test.
+**Cause.** One test took home for stopped as soon as the signal had been sent, and two expected the whole pool to be free just after another test.
 
-**Fix.** The cluster's tests wait for the error while the process stays stopped, for every thread to stop, and for a place in the pool. `VigilTest` checks on a simulated clock that the error is due within 4.75 s. The expected failures keep the 5.5 s, since a stall cannot make them pass.
+**Fix.** They wait for every thread to stop, and for a place in the pool. `VigilTest` also checks on a simulated clock that a stopped process's error is due within 4.75 s.
 
-**Cost.** No test now times the examination's own queries on a real cluster.
+**A wrong turn.** We also raised the cluster's limit for that error from 5.5 s to 50 s, and took `VigilTest` to make up for it. A reviewer showed that it does not, since it times neither the real examination nor the ticks. The limit is 5.5 s again. The error is due after about 4 s, so a stall of under 2 s can still fail those tests.
 
 **Tests.** `AbandonedWritesTest` and `VigilTest`.

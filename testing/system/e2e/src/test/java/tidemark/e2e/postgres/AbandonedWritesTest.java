@@ -45,12 +45,6 @@ class AbandonedWritesTest {
   /** A stall of home's own can end a session, which hides a bug. The first failure ends them. */
   private static final int TRIES_PAST_STALLS = 10;
 
-  /** For what a known bug keeps from coming. The gateway's own tests check when an error is due. */
-  private static final Duration PROMISED = Duration.ofMillis(5_500);
-
-  /** The process stays stopped for all that time. */
-  private static final Duration PATIENCE = Duration.ofSeconds(50);
-
   private static final String SCHEMA =
       """
       CREATE TABLE t (id int PRIMARY KEY, v text);
@@ -244,7 +238,7 @@ class AbandonedWritesTest {
       String pid = valuesIn(client.run("BEGIN; SELECT pg_backend_pid() FROM txid_current()"));
       stopAt(IDLE, pid);
       try {
-        assertTrue(isAnswered(client, PATIENCE, request), "no answer in time");
+        assertTrue(isAnswered(client, request), "no answer in time");
       } finally {
         fronted.direct("SELECT pg_terminate_backend(" + pid + ")");
         wakeAndAwaitEnd(pid);
@@ -255,24 +249,24 @@ class AbandonedWritesTest {
   @Test
   void soDoesOneWhoseRoleCannotLogIn() throws Exception {
     for (int tries = 0; tries < 3; tries++) {
-      assertAnsweredWithoutALogin("", PATIENCE);
+      assertAnsweredWithoutALogin("");
     }
   }
 
   @KnownBug(failsWith = "no answer in time")
   void andSoInATransaction() throws Exception {
     for (int tries = 0; tries < TRIES_PAST_STALLS; tries++) {
-      assertAnsweredWithoutALogin("BEGIN; UPDATE t SET v = 'old' WHERE id = 2", PROMISED);
+      assertAnsweredWithoutALogin("BEGIN; UPDATE t SET v = 'old' WHERE id = 2");
     }
   }
 
-  private void assertAnsweredWithoutALogin(String earlier, Duration limit) throws Exception {
+  private void assertAnsweredWithoutALogin(String earlier) throws Exception {
     awaitHome();
     try (RawClient client = connect()) {
       String pid = stopProcessOf(client, earlier);
       try {
         fronted.direct("ALTER ROLE clerk CONNECTION LIMIT 1");
-        assertTrue(isWriteAnswered(client, limit), "no answer in time");
+        assertTrue(isWriteAnswered(client), "no answer in time");
       } finally {
         fronted.direct("ALTER ROLE clerk CONNECTION LIMIT -1");
         fronted.direct("SELECT pg_terminate_backend(" + pid + ")");
@@ -290,7 +284,7 @@ class AbandonedWritesTest {
         client.send(query("UPDATE t SET v = '' FROM pg_sleep(600) WHERE id = 1"));
         stopAt("PgSleep", pid);
         try {
-          assertTrue(isAnswered(client, PROMISED), "no answer in time");
+          assertTrue(isAnswered(client), "no answer in time");
         } finally {
           fronted.direct("SELECT pg_terminate_backend(" + pid + ")");
           wakeAndAwaitEnd(pid);
@@ -381,7 +375,7 @@ class AbandonedWritesTest {
     RawClient client = connect();
     String pid = stopProcessOf(client, earlier);
     try {
-      boolean isAnswered = isWriteAnswered(client, PATIENCE);
+      boolean isAnswered = isWriteAnswered(client);
       client.close();
       Eventually.expect(
           "the session to end",
@@ -407,15 +401,14 @@ class AbandonedWritesTest {
     signal(pid, "-STOP");
   }
 
-  private static boolean isWriteAnswered(RawClient client, Duration limit) throws Exception {
-    return isAnswered(client, limit, query("UPDATE t SET v = 'old' WHERE id = 1"));
+  private static boolean isWriteAnswered(RawClient client) throws Exception {
+    return isAnswered(client, query("UPDATE t SET v = 'old' WHERE id = 1"));
   }
 
-  private static boolean isAnswered(RawClient client, Duration limit, FramedMessage... request)
-      throws Exception {
+  private static boolean isAnswered(RawClient client, FramedMessage... request) throws Exception {
     client.send(request);
     Thread reader = Thread.ofVirtual().start(new FutureTask<>(() -> client.until("E")));
-    return reader.join(limit);
+    return reader.join(Duration.ofMillis(5_500));
   }
 
   private static void wakeAndAwaitEnd(String pid) throws Exception {
