@@ -14,7 +14,10 @@ public enum Hidden {
   HELD,
 
   /** On one that it no longer has. */
-  LOST;
+  LOST,
+
+  /** It is a site's own check, which asks one query and never comes back for what that leaves. */
+  UNWANTED;
 
   public Hidden afterRunning() {
     return this == NOTHING ? HELD : this;

@@ -92,6 +92,10 @@ public final class ServerConnection extends ChannelInboundHandlerAdapter
   public long currentUntilNanos;
 
   public boolean isRetired;
+
+  /** Whether its last borrower will never come back for it. */
+  public boolean isForOneQuery;
+
   public long lentNanos;
   public long releasedNanos;
 

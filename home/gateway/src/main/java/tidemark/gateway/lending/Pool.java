@@ -32,6 +32,7 @@ import tidemark.gateway.tokens.Sightings;
 import tidemark.gateway.tokens.Timeline;
 import tidemark.gateway.tokens.Tokens;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Hidden;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.postgres.accord.Offsets;
@@ -263,7 +264,7 @@ public final class Pool {
     if (usedSequences) {
       reservations.maybeReserve(connection);
     }
-    if (connection.isRetired) {
+    if (connection.isRetired || (connection.isForOneQuery && connection.isPrivate())) {
       lastValues.saveAndLeave(connection, this::onGone);
       return;
     }
@@ -439,6 +440,12 @@ public final class Pool {
         stock.dialling.size() >= Matching.MAX_DIALLING
             ? null
             : matching.spareFor(borrower.opening().login());
+    if (spare != null
+        && spare.isPrivate()
+        && stock.expectsRoom()
+        && !queue.hasWaitedLong(borrower)) {
+      return false;
+    }
     if (spare != null && matching.mayDial()) {
       stock.idle.remove(spare);
       calls.dial(borrower, replace -> lastValues.saveAndLeave(spare, replace));
@@ -467,6 +474,7 @@ public final class Pool {
     }
     stock.lent.put(connection, start(WaitQueue.Line.of(borrower)));
     connection.lentNanos = scheduler.nowNanos();
+    connection.isForOneQuery = borrower.state().hidden == Hidden.UNWANTED;
     queue.onServed(borrower.need());
     loans.increment();
     if (connection.residue != null) {

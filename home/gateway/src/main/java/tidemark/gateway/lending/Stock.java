@@ -69,6 +69,11 @@ public final class Stock {
     return count < allowance.size() + beyondSize();
   }
 
+  /** Whether one is closing, or is being made for a borrower who has given up. */
+  boolean expectsRoom() {
+    return count > idle.size() + lent.size() + dialling.size();
+  }
+
   int held() {
     return pinned.size() + lockWaits.count();
   }

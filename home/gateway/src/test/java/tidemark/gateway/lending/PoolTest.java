@@ -49,6 +49,7 @@ import tidemark.transport.tls.NodeRole;
 
 /** Who gets the idle connections, while new ones are slow to come. */
 class PoolTest {
+  private static final int SIZE = 50;
   private static final int IDLE = 40;
   private static final int WAITING = 2_000;
   private static final PostgresLogin LOGIN = new PostgresLogin("app", "shop", "", Map.of());
@@ -100,6 +101,45 @@ class PoolTest {
 
     assertEquals(List.of("28000"), refusals);
     assertEquals(List.of(3L), served);
+  }
+
+  @Test
+  void aSitesChecksLeaveNothingThatTakesTheRoomOfASessionsConnection() {
+    adopt(privateTo(1));
+    for (int check = 0; check < SIZE - 1; check++) {
+      runCheckThatLeavesState(100 + check);
+    }
+
+    assertEquals(1, pool.stock.idle.size());
+  }
+
+  @Test
+  void aPrivateConnectionIsNotReplacedWhileAnotherIsJustLeaving() {
+    for (long owner = 1; owner < SIZE; owner++) {
+      adopt(privateTo(owner));
+    }
+    // One is closing, and its process never goes.
+    pool.stock.count++;
+    pool.borrow(new Writer(200));
+    thread.finishTurn();
+    assertEquals(SIZE - 1, pool.stock.idle.size());
+
+    thread.tickAfter(Scheduler.SECONDS / 2);
+    assertEquals(SIZE - 2, pool.stock.idle.size());
+  }
+
+  private void adopt(ServerConnection connection) {
+    pool.stock.count++;
+    pool.giveBack(connection, false);
+  }
+
+  private void runCheckThatLeavesState(long name) {
+    ServerConnection connection = privateTo(name);
+    Writer check = new Writer(name);
+    check.state().hidden = Hidden.UNWANTED;
+    pool.stock.count++;
+    pool.lend(connection, check);
+    pool.giveBack(connection, false);
   }
 
   @Test
@@ -241,11 +281,11 @@ class PoolTest {
         ticketsOf("db-1", NodeRole.REPLICA),
         timeline,
         new Offsets(URL.machine(), List::of, Claim.NONE, Duration.ZERO),
-        new Allowance(new Budget(thread::nowNanos), 50, thread::nowNanos),
+        new Allowance(new Budget(thread::nowNanos), SIZE, thread::nowNanos),
         limit,
         probe,
         URL,
-        PoolSettings.ofSize(50),
+        PoolSettings.ofSize(SIZE),
         Metrics.NONE);
   }
 

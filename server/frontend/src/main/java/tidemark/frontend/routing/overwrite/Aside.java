@@ -86,7 +86,7 @@ public final class Aside implements Pipe.Listener {
             login.login(),
             login.ticket(),
             routing.random.nextLong(),
-            Hidden.NOTHING,
+            Hidden.UNWANTED,
             settings.profile.defaults(),
             settings.changed,
             "",

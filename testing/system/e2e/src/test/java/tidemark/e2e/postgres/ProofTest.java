@@ -129,6 +129,8 @@ class ProofTest {
       compare("SELECT *, 'at home', w, w, w, w, w, w FROM large ORDER BY id", '-');
       direct.close();
       far.close();
+    } catch (IOException e) {
+      throw new IOException("at line " + lineNumber + " of " + script, e);
     }
     assertEquals("", String.join("\n", failures));
   }

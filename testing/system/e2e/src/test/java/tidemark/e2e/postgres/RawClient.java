@@ -2,6 +2,7 @@ package tidemark.e2e.postgres;
 
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -24,6 +25,7 @@ final class RawClient implements AutoCloseable {
   private final Socket socket;
   private final DataInputStream in;
   private byte[] cancelKey = {};
+  private String lastError = "none";
 
   /** What the ParameterStatus messages have said. */
   final Map<String, String> parameters = new TreeMap<>();
@@ -197,14 +199,19 @@ final class RawClient implements AutoCloseable {
   }
 
   FramedMessage read() throws IOException {
-    char type = (char) in.readUnsignedByte();
+    int type = in.read();
+    if (type < 0) {
+      throw new EOFException("the server hung up, and its last error was " + lastError);
+    }
     byte[] body = in.readNBytes(in.readInt() - 4);
-    FramedMessage reply = FramedMessage.of(type, out -> out.raw(body));
+    FramedMessage reply = FramedMessage.of((char) type, out -> out.raw(body));
     if (type == 'S') {
       ByteBuffer fields = reply.body();
       parameters.put(FramedMessage.string(fields), FramedMessage.string(fields));
     } else if (type == 'Z') {
       status = reply.status();
+    } else if (type == 'E') {
+      lastError = reply.field('S') + " " + reply.field('C') + " " + reply.field('M');
     }
     return reply;
   }
