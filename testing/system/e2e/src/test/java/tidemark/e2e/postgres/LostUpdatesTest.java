@@ -556,7 +556,7 @@ class LostUpdatesTest {
           .subList(0, HARMLESS.size() - 1)
           .forEach(story -> checks.add(threads.submit(() -> play(story, all, ""))));
       awaitAll(checks);
-      // These need a catalog at rest, which it may not be while the mirror is new.
+      // These need the log to be on time, which is least likely while the mirror is new.
       HARMLESS_BY_LOG.forEach(story -> checks.add(threads.submit(() -> play(story, all, ""))));
       awaitAll(checks);
       checks.add(threads.submit(() -> play(HARMLESS.getLast(), all, "")));
@@ -2269,8 +2269,16 @@ class LostUpdatesTest {
             // The session would remember this try's reads.
             far.close();
             far = far();
+            awaitLog();
             return false;
           });
+    }
+
+    /** Until the site has a try's change, its old rows would pass for those of the next reset. */
+    private void awaitLog() throws Exception {
+      int tick =
+          Integer.parseInt(RawClient.valuesIn(home.run("UPDATE tick SET n = n + 1 RETURNING n")));
+      awaitLocal("SELECT n >= " + tick + " FROM tick", Form.QUERIES);
     }
 
     void readStaleAlone(String read, String change, Form form) throws Exception {
