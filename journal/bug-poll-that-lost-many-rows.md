@@ -8,6 +8,6 @@
 
 **Fix.** The rows that have left get a second record, of the kind that one lost row has.
 
-**Cost.** The first blind write to one of those rows fails. A refusal and another poll end the doubt for all of them.
+**Cost.** The first blind write to one of those rows fails. A refusal and another poll ended the doubt for all of them, until [a later fix](bug-refusal-that-freed-lost-rows.md).
 
 **Test.** `LostUpdatesTest.norOneThatHasLostManyRows`.

@@ -274,7 +274,7 @@ final class Load {
   }
 
   private List<StaleCopy> copiesOf(List<Miss> misses) {
-    List<StaleCopy> made = misses.stream().map(miss -> new StaleCopy(miss, number)).toList();
+    List<StaleCopy> made = StaleCopy.allOf(misses, number);
     StaleCopy.Refusal refusal = earlyRefusal;
     if (refusal != null) {
       made.forEach(copy -> copy.onRefused(decidedBy(copy, refusal, true), wasReadAgainByThen));

@@ -134,6 +134,13 @@ record Miss(
             || (inserts == Inserts.ALL && !stale.isEmpty()));
   }
 
+  boolean knowsSeveralLostRows() {
+    return kind == Kind.VANISHED
+        && covered != null
+        && !table().isOneRow(rows)
+        && !reading.selectsOnlyByKey();
+  }
+
   /** Whether some values single out a row that the client knows by them. */
   boolean isSingledOutBy(Map<String, Set<Object>> values) {
     // A write that only repeats the query's conditions finds no row that has left its answer.

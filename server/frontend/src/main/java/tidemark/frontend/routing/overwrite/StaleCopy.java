@@ -37,6 +37,9 @@ final class StaleCopy {
   /** It is replaced only by one that knows more of its keys. */
   Miss miss;
 
+  /** Whether it stands for rows that have left a list, and were too many to keep apart. */
+  private final boolean isOfManyLostRows;
+
   private Stage stage = Stage.HELD;
   private Stage afterRead = Stage.READ_AGAIN;
   private long stageNanos;
@@ -67,9 +70,18 @@ final class StaleCopy {
    */
   record Refusal(List<Overwrite> writes, long lastRead, long nanos) {}
 
-  StaleCopy(Miss miss, long number) {
+  private StaleCopy(Miss miss, long number, boolean isOfManyLostRows) {
     this.miss = miss;
+    this.isOfManyLostRows = isOfManyLostRows;
     lastRead = number;
+  }
+
+  /** For all that one read has missed. */
+  static List<StaleCopy> allOf(List<Miss> misses, long number) {
+    boolean areSummedUp = misses.stream().anyMatch(miss -> miss.kind() == Miss.Kind.MANY);
+    return misses.stream()
+        .map(miss -> new StaleCopy(miss, number, areSummedUp && miss.knowsSeveralLostRows()))
+        .toList();
   }
 
   /**
@@ -131,11 +143,14 @@ final class StaleCopy {
       told = null;
     }
     Long rowRefusedNanos = refusedRows.get(miss.table().keysIn(write.rows()));
+    if (rowRefusedNanos != null && isOfManyLostRows && isRetry(write, load, rereads)) {
+      return false;
+    }
     Stage now = rowRefusedNanos != null && stage == Stage.HELD ? Stage.REFUSED : stage;
     long sinceNanos = now == stage ? stageNanos : Objects.requireNonNull(rowRefusedNanos);
     // An empty answer is all that an insert, or a retry, can have of a row that has gone.
     Rereads.Demand demand =
-        stage == Stage.HELD && write.kind() != Overwrite.Kind.UPDATE
+        (stage == Stage.HELD || awaitsLostRow()) && write.kind() != Overwrite.Kind.UPDATE
             ? Rereads.Demand.KEY
             : demand();
     Rereads.Reread ofWritten = rereads.lastOf(seenBy(write), write.rows(), lastRead, demand);
@@ -165,6 +180,12 @@ final class StaleCopy {
     };
   }
 
+  /** Whether the client has looked for the write's rows since its last refusal. */
+  private boolean isRetry(Overwrite write, Load load, Rereads rereads) {
+    return load.wasAskedAfter(readBeforeRefusal, miss.table())
+        || rereads.lastOf(miss, write.rows(), readBeforeRefusal, Rereads.Demand.RETRY) != null;
+  }
+
   /** Once a whole list is read again, a row that it has lost matters only to a write to that. */
   private boolean restsOnNewerList(Overwrite write, Rereads.Asking asking, Stage now) {
     return (now == Stage.HELD ? !(isOfListedRow() && miss.reading().isAbridged()) : awaitsLostRow())
@@ -181,10 +202,10 @@ final class StaleCopy {
   }
 
   private Rereads.Demand demand() {
-    if (stage == Stage.HELD) {
+    if (stage == Stage.HELD || awaitsLostRow()) {
       return Rereads.Demand.ROW;
     }
-    return stage == Stage.REFUSED && !awaitsLostRow() ? Rereads.Demand.RETRY : Rereads.Demand.KEY;
+    return stage == Stage.REFUSED ? Rereads.Demand.RETRY : Rereads.Demand.KEY;
   }
 
   private boolean awaitsLostRow() {
@@ -305,7 +326,7 @@ final class StaleCopy {
             .collect(Collectors.toSet());
     readBeforeRefusal = refusal.lastRead;
     if (stage == Stage.HELD
-        && standsForMany()
+        && (standsForMany() || (isOfManyLostRows && refusedRows.size() <= MAX_REFUSED_ROWS))
         && writes.stream().allMatch(write -> miss.table().isKeyedBy(write.rows()))) {
       if (refusedRows.size() > MAX_REFUSED_ROWS) {
         refusedRows.clear();

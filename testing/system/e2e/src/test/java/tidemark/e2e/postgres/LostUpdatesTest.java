@@ -1105,7 +1105,7 @@ class LostUpdatesTest {
     saveAfterTheSameQuery("SELECT * FROM @ WHERE note = ''", TAKE, "SELECT");
   }
 
-  @KnownBug(failsWith = "the second row ==> expected: <40001> but was: <>")
+  @Test
   void norDoesARefusalForOneOfManyLostRowsFreeTheOthers() throws Exception {
     try (Shop shop = new Shop()) {
       shop.reset += "; INSERT INTO @ SELECT g, 'o' || g, 0, 1, '' FROM generate_series(4, 100) g";
@@ -1115,10 +1115,13 @@ class LostUpdatesTest {
       assertEquals("40001", shop.errorsOf(SAVE));
       List<String> next = List.of(poll, SAVE.replace("id = 1", "id = 2"));
       assertEquals("40001", shop.errorsOf(next, Form.QUERIES), "the second row");
+      assertEquals("", shop.errorsOf(next, Form.QUERIES), "its retry");
+      assertEquals("", shop.errorsOf(SAVE.replace("id = 1", "id = 71")), "a row that has stayed");
+      assertEquals("40001", shop.errorsOf(SAVE.replace("id = 1", "id = 3")), "the third row");
     }
   }
 
-  @KnownBug(failsWith = "the same save ==> expected: <40001> but was: <>")
+  @Test
   void norDoesAnEmptyPollOfItsKeyFreeARefusedSave() throws Exception {
     String poll = "SELECT id, total, note FROM @ WHERE id = 1 AND note = ''";
     String save = "UPDATE @ SET total = 0, note = '' WHERE id = 1";
@@ -1126,6 +1129,7 @@ class LostUpdatesTest {
       shop.readStaleAlone(poll, TAKE, Form.QUERIES);
       assertEquals("40001", shop.errorsOf(save));
       assertEquals("40001", shop.errorsOf(List.of(poll, save), Form.QUERIES), "the same save");
+      assertEquals("", shop.errorsOf(List.of(poll, save), Form.QUERIES), "it is meant");
     }
   }
 
