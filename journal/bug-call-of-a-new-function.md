@@ -16,4 +16,10 @@
 
 **Tests.** In `LostUpdatesTest`, `itHoldsOutsideATransactionForAFunctionOfWhichTheSiteHasNotHeard`, `andForOneThatHasJustBeenChangedToWrite` and `andForANewOneThatComputesItsWrite`.
 
-**Open.** A tester of the second fix called such a function through a new view, and by an escaped name. Both undid a commit. We have not tried a fix. `andForSuchAOneUnderAnEscapedName` is expected to fail.
+**A third fix.** A tester of the second called such a function through a new view, and by an escaped name. Both undid a commit. The first had two causes: a query that called nothing asked for no proof, and home's doubt only counted calls. Now a query also asks if it reads from a view or from a name that the site lacks, or has an escaped name. Home counts what a relation's read sets off, and decodes escaped names to see whether they are of writers, new or old. It still treats them as any name for every other purpose, so `random()` with an escape is not refused.
+
+We did not ask for the proof with every query that is passed through, since that would cost each a look at the catalog while its session has a read in doubt. Queries of views, of temporary tables and with a `WITH` now pay that, which we have not measured.
+
+Its tests are `andForSuchAOneUnderAnEscapedName`, `evenIfTheSiteHasHeardOfIt` and `andForOneBehindANewView`. `butANewViewThatOnlyReadsCanBeRead` guards against refusing too much.
+
+**Open.** By our reading, a query of a known table still asks for no proof, though a new policy or a view that has taken its name could call a writer. No test shows that.

@@ -308,10 +308,10 @@ public sealed interface Note {
    * That catalog may lack something that the writes set off. It waits as an {@link Objection} does.
    *
    * @param doings as they will be if the next message runs
-   * @param callsNewWriter whether they call a routine that may write, and of whose present code
-   *     that catalog may not know. Otherwise home may merely be unable to read them.
+   * @param callsUnseenWriter whether they call a routine that may write, by code that this catalog
+   *     may lack or by a name with escapes. Otherwise home may merely be unable to read them.
    */
-  record Doubt(Doings doings, boolean callsNewWriter) implements Note {}
+  record Doubt(Doings doings, boolean callsUnseenWriter) implements Note {}
 
   /**
    * The statement may write. It waits, with all that follows it, for a {@link Heard}.
@@ -435,7 +435,7 @@ public sealed interface Note {
               .string(ask.query)
               .varLong(ask.commitOffset)
               .bool(ask.commitsAtOnce);
-      case Doubt doubt -> doubt.doings.writeTo(out.int8('~').bool(doubt.callsNewWriter));
+      case Doubt doubt -> doubt.doings.writeTo(out.int8('~').bool(doubt.callsUnseenWriter));
       case Guard guard -> out.int8('g').string(guard.sql).varLong(guard.token);
       case Objection objection -> out.int8('O').string(objection.sql).bool(objection.isLasting);
       case Heard heard -> out.int8('H').list(heard.veto, (sql, to) -> to.string(sql));
@@ -513,8 +513,8 @@ public sealed interface Note {
       case 'P' -> new Presume(in.string(), in.bool());
       case '?' -> new Prove(in.varLong(), in.string(), Math.toIntExact(in.varLong()), in.bool());
       case '~' -> {
-        boolean callsNewWriter = in.bool();
-        yield new Doubt(Doings.readFrom(in), callsNewWriter);
+        boolean callsUnseenWriter = in.bool();
+        yield new Doubt(Doings.readFrom(in), callsUnseenWriter);
       }
       case 'g' -> new Guard(in.string(), in.varLong());
       case 'O' -> new Objection(in.string(), in.bool());

@@ -337,17 +337,22 @@ public final class CatalogGraph {
     return !isKnown.test(position) && !isKnown.test(lastChangeOf(namesReachedBy(code)));
   }
 
-  /** Whether some code calls a routine that may write, and that has such news behind it. */
-  public boolean callsNewWriter(Code code, LongPredicate isKnown) {
-    return !isKnown.test(position)
-        && code.names.stream()
-            .filter(name -> name.use() == Use.CALL || name.use() == Use.GIVE)
-            .filter(nodes::containsKey)
-            .map(List::of)
-            .anyMatch(
-                call ->
-                    !isKnown.test(lastChangeOf(reachedFrom(call, _ -> true)))
-                        && mayWrite(call, /* readsMayWrite= */ false));
+  /**
+   * Whether some code calls a routine that may write, itself or by a view, where a site cannot see
+   * that: the name has such news behind it, or is written with escapes.
+   */
+  public boolean callsUnseenWriter(Code code, LongPredicate isKnown) {
+    Stream<Name> escaped =
+        code.escapedNames.stream()
+            .flatMap(name -> Stream.of(new Name(Use.CALL, name), new Name(Use.READ, name)));
+    Stream<Name> changed =
+        code.names.stream()
+            .filter(name -> name.use() == Use.CALL || name.use() == Use.GIVE || isOfRead(name))
+            .filter(name -> nodes.containsKey(name) && !isKnown.test(position))
+            .filter(name -> !isKnown.test(lastChangeOf(reachedFrom(List.of(name), _ -> true))));
+    return Stream.concat(escaped, changed)
+        .filter(nodes::containsKey)
+        .anyMatch(name -> mayWrite(List.of(name), /* readsMayWrite= */ false));
   }
 
   private long lastChangeOf(Set<Name> names) {

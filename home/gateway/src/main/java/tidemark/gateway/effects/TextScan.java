@@ -84,8 +84,9 @@ final class TextScan {
     giveUpIf(!isReadable);
     // Only a backslash can make the lexer lose track of the quotes.
     Consumer<SqlException> onMalformed = _ -> giveUpIf(text.indexOf('\\') >= 0);
-    List<Lexeme> written = Lexemes.of(isReadable ? text : "", onMalformed).all();
-    tokens = new Lexemes(written.stream().map(TextScan::withoutUnicodeEscapes).toList());
+    Lexemes written = Lexemes.of(isReadable ? text : "", onMalformed);
+    code.escapedNames.addAll(EscapedNames.in(written));
+    tokens = new Lexemes(written.all().stream().map(TextScan::withoutUnicodeEscapes).toList());
   }
 
   /** Such a name may be any, and such a string is as obscure as one with a backslash. */

@@ -38,7 +38,7 @@ public final class SiteCatalog {
         || graph.mayMissCallsOf(code, transcript.graphBefore)
         || (!graph.agreesOn(code, transcript.graphBefore)
             && transcript.graphBefore.hidesWritesOf(code))) {
-      return new Note.Doubt(Doings.ANYTHING, graph.callsNewWriter(code, isKnown));
+      return new Note.Doubt(Doings.ANYTHING, graph.callsUnseenWriter(code, isKnown));
     }
     if (ask.catalogTs() != Note.Prove.NO_CATALOG
         && !graph.hidesWritesOf(code)
@@ -47,7 +47,7 @@ public final class SiteCatalog {
     }
     Doings doings = new Doings(graph.consequencesOf(code).written(), List.of(), false);
     return doings.mayHaveWritten()
-        ? new Note.Doubt(doings, graph.callsNewWriter(code, isKnown))
+        ? new Note.Doubt(doings, graph.callsUnseenWriter(code, isKnown))
         : null;
   }
 }

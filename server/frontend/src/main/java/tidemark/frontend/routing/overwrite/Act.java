@@ -7,6 +7,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.frontend.routing.text.Harm;
 import tidemark.sql.imprint.Targets;
+import tidemark.sql.syntax.Lexemes;
+import tidemark.sql.syntax.TextSummary;
 
 /** What one statement does, as far as lost updates go. */
 sealed interface Act {
@@ -54,8 +56,17 @@ sealed interface Act {
     /** Only then can a migration of which the site has not heard make it write. */
     boolean mayCallUsersRoutine(Targets targets) {
       return query != null
-          && query.text().traits().routines.stream()
-              .anyMatch(name -> Harm.mayBeUsers(name, Layout.definitionsOf(targets)));
+          && (query.text().traits().routines.stream()
+                  .anyMatch(name -> Harm.mayBeUsers(name, Layout.definitionsOf(targets)))
+              || mayReadViewOrHideName(query.words(), targets));
+    }
+
+    private static boolean mayReadViewOrHideName(Lexemes words, Targets targets) {
+      return words.all().stream().anyMatch(TextSummary::isEscapedName)
+          || Words.relationsIn(words).stream()
+              .anyMatch(
+                  name ->
+                      !Layout.isKnown(name, targets) || Layout.mayStandForAnother(name, targets));
     }
   }
 

@@ -594,7 +594,7 @@ public final class OverwriteGuard {
         named != null && now != null && loads.all().allMatch(load -> load.knewAll(named, now))
             ? named
             : null;
-    isDoubtIdle = named == null && onlySeemsToRead && !doubt.callsNewWriter();
+    isDoubtIdle = named == null && onlySeemsToRead && !doubt.callsUnseenWriter();
     doubtedNanos = client.routing.nowNanos() | 1;
   }
 

@@ -39,7 +39,6 @@ record Reading(
     Set<String> tested,
     Set<String> filtered) {
 
-  private static final Set<String> BEFORE_RELATION = Set.of("from", "join", "only", ",", "(");
   private static final Set<String> TOTALS = Set.of("count", "sum", "avg", "min", "max");
   private static final Set<String> AFTER_WHERE =
       Set.of("group", "having", "window", "order", "limit", "offset", "fetch", "for");
@@ -128,7 +127,7 @@ record Reading(
       Definitions.Routine routine = routines.get(isCast ? Definitions.CASTS : word.text());
       if (word.isName() && !isCast) {
         if ((routine != null && mayBeCall(query, i, byAlias))
-            || (mayBeRelation(query, i) && Layout.mayStandForAnother(word.text(), targets))) {
+            || (Words.mayBeRelation(query, i) && Layout.mayStandForAnother(word.text(), targets))) {
           return true;
         }
       } else if (routine != null
@@ -218,17 +217,7 @@ record Reading(
   private static boolean isMention(Lexemes query, int at, Layout table) {
     return query.at(at).isName()
         && query.at(at).text().equals(table.name())
-        && mayBeRelation(query, at);
-  }
-
-  private static boolean mayBeRelation(Lexemes query, int at) {
-    int start = at;
-    while (query.at(start - 1).is(".")) {
-      start -= 2;
-    }
-    Lexeme before = query.at(start - 1);
-    return !query.at(at + 1).is(".")
-        && (BEFORE_RELATION.contains(before.keyword()) || before.is("table"));
+        && Words.mayBeRelation(query, at);
   }
 
   private static boolean hasColumnAliases(Lexemes query, int at) {

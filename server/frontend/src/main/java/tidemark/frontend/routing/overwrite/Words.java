@@ -1,5 +1,7 @@
 package tidemark.frontend.routing.overwrite;
 
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.Set;
 import tidemark.sql.Limits;
 import tidemark.sql.syntax.Lexeme;
@@ -7,7 +9,49 @@ import tidemark.sql.syntax.Lexemes;
 
 /** Finds the parts of a statement without parsing it, so that any SQL of PostgreSQL's will do. */
 final class Words {
+  private static final Set<String> BEFORE_RELATION =
+      Set.of("from", "join", "only", ",", "(", "table");
+  private static final Set<String> OUTSIDE_FROM =
+      Set.of("select", "where", "group", "having", "window", "order");
+
   private Words() {}
+
+  /** Whether a name stands where a list of relations could have one. */
+  static boolean mayBeRelation(Lexemes query, int at) {
+    if (query.at(at + 1).is(".")) {
+      return false;
+    }
+    int start = at;
+    while (query.at(start - 1).is(".")) {
+      start -= 2;
+    }
+    return BEFORE_RELATION.contains(query.at(start - 1).keyword());
+  }
+
+  /** The names of all that a query reads from, without their schemas. It errs wide. */
+  static Set<String> relationsIn(Lexemes query) {
+    Set<String> names = new HashSet<>();
+    BitSet isInFrom = new BitSet();
+    int depth = 0;
+    for (int at = 0; at < query.size(); at++) {
+      Lexeme word = query.at(at);
+      String keyword = query.at(at - 1).is(".") ? "" : word.keyword();
+      if (word.is("(")) {
+        isInFrom.set(depth + 1, isInFrom.get(depth));
+        depth++;
+      } else if (word.is(")")) {
+        depth = Math.max(0, depth - 1);
+      } else if (word.is("from") || word.is("table") || OUTSIDE_FROM.contains(keyword)) {
+        isInFrom.set(depth, !OUTSIDE_FROM.contains(keyword));
+      } else if (isInFrom.get(depth)
+          && word.isName()
+          && !Lexeme.reservedWords().contains(keyword)
+          && mayBeRelation(query, at)) {
+        names.add(word.text());
+      }
+    }
+    return names;
+  }
 
   static Lexemes from(Lexemes words, int start) {
     return new Lexemes(words.all().subList(Math.min(start, words.size()), words.size()));

@@ -169,6 +169,8 @@ class LostUpdatesTest {
       INSERT INTO @ SELECT g, 'o' || g, 0, 1, '', '2020-01-01' FROM generate_series(1, 3) g;
       INSERT INTO @_line VALUES (1, 1, 5), (2, 1, 5)""";
 
+  private static final String COMPUTED_SAVE =
+      "LANGUAGE plpgsql AS $$ BEGIN EXECUTE lower('UP' || 'DATE @ SET total = 1'); RETURN 1; END $$";
   private static final String TOTAL = "SELECT total FROM @ WHERE id = 1";
   private static final String ROW = "SELECT * FROM @ WHERE id = 1";
   private static final String ROWS = "SELECT id, total FROM @ WHERE id IN (1, 2) ORDER BY id";
@@ -476,7 +478,7 @@ class LostUpdatesTest {
 
   private static final List<Story> STORIES =
       Stream.of(LOSING, HARMLESS, HARMLESS_IN_TURN, HARMLESS_BY_LOG).flatMap(List::stream).toList();
-  private static final int TABLES = STORIES.size() + 192;
+  private static final int TABLES = STORIES.size() + 208;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
   private static final AtomicInteger tablesTaken = new AtomicInteger(STORIES.size());
 
@@ -1450,28 +1452,54 @@ class LostUpdatesTest {
     callThriceBeforeTheSiteHearsOf("@_old()", "RETURN @_set(1, 1)");
   }
 
-  @KnownBug(failsWith = "expected: <40001> but was: <>")
-  void andForSuchAOneUnderAnEscapedName() throws Exception {
-    callThriceBeforeTheSiteHearsOf(
-        "U&\"@\\005Fnew\"()",
-        "LANGUAGE plpgsql AS $$ BEGIN EXECUTE lower('UP' || 'DATE @ SET total = 1'); RETURN 1; END $$");
+  @Test
+  void andForANewOneThatComputesItsWrite() throws Exception {
+    callThriceBeforeTheSiteHearsOf("@_new()", COMPUTED_SAVE);
   }
 
   @Test
-  void andForANewOneThatComputesItsWrite() throws Exception {
-    callThriceBeforeTheSiteHearsOf(
-        "@_new()",
-        "LANGUAGE plpgsql AS $$ BEGIN EXECUTE lower('UP' || 'DATE @ SET total = 1'); RETURN 1; END $$");
+  void andForSuchAOneUnderAnEscapedName() throws Exception {
+    callThriceBeforeTheSiteHearsOf("U&\"@\\005Fnew\"()", COMPUTED_SAVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"U&\"@\\005Fnew\"()", "U&\"@!+00005Fnew\" UESCAPE '!' ()"})
+  void evenIfTheSiteHasHeardOfIt(String call) throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.home.run(shop.sql("CREATE FUNCTION @_new() RETURNS int " + COMPUTED_SAVE));
+      shop.learnCatalog();
+      shop.readStaleAlone(TOTAL, ADD, Form.QUERIES);
+      assertEquals("40001", shop.errorsOf("SELECT " + call));
+      assertEquals("10", fronted.direct(shop.sql(TOTAL)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"@_new", "(SELECT 1 WHERE true) s, public.@_new", "U&\"@\\005Fnew\""})
+  void andForOneBehindANewView(String relations) throws Exception {
+    runBeforeTheSiteHearsOf(
+        "CREATE FUNCTION @_new() RETURNS int %s; CREATE VIEW @_new AS SELECT @_new()"
+            .formatted(COMPUTED_SAVE),
+        "SELECT * FROM " + relations,
+        "40001");
+  }
+
+  @Test
+  void butANewViewThatOnlyReadsCanBeRead() throws Exception {
+    runBeforeTheSiteHearsOf(
+        "CREATE VIEW @_new AS SELECT @_old(), * FROM @", "SELECT * FROM @_new", "");
   }
 
   /** One call may be refused by luck. */
   private static void callThriceBeforeTheSiteHearsOf(String call, String body) throws Exception {
     for (int i = 0; i < 3; i++) {
-      callBeforeTheSiteHearsOf(call, body);
+      runBeforeTheSiteHearsOf(
+          "CREATE OR REPLACE FUNCTION " + call + " RETURNS int " + body, "SELECT " + call, "40001");
     }
   }
 
-  private static void callBeforeTheSiteHearsOf(String call, String body) throws Exception {
+  private static void runBeforeTheSiteHearsOf(String migration, String query, String expected)
+      throws Exception {
     String sender = fronted.direct("SELECT active_pid FROM pg_replication_slots WHERE active");
     Eventually.expect(
         "a call while the site still has a catalog",
@@ -1482,13 +1510,12 @@ class LostUpdatesTest {
             shop.readStaleAlone(TOTAL, ADD, Form.QUERIES);
             signal("STOP", sender);
             try {
-              shop.home.run(
-                  shop.sql("CREATE OR REPLACE FUNCTION " + call + " RETURNS int " + body));
-              String errors = shop.errorsOf("SELECT " + call + " WHERE random() < 2");
+              assertEquals("", errorsIn(shop.home.run(shop.sql(migration))));
+              String errors = shop.errorsOf(query + " WHERE random() < 2");
               if (errors.equals("53000")) {
                 return false;
               }
-              assertEquals("40001", errors);
+              assertEquals(expected, errors);
               return true;
             } finally {
               signal("CONT", sender);
