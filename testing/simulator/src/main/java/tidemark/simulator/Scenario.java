@@ -49,9 +49,9 @@ record Scenario(
     return of(random, sites, oneOf(random, 30, 80), random.nextLong(3, 9) * SECONDS);
   }
 
-  Scenario withLoneReplica() {
+  Scenario withReplicas(int count) {
     return new Scenario(
-        1,
+        count,
         sites,
         cache,
         diskBytes,

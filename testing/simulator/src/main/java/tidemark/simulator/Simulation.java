@@ -70,7 +70,37 @@ public final class Simulation {
 
   /** Runs a small cluster through a {@link Resumption}, with no other fault. */
   public static Map<String, Long> runResumed(long seed) {
-    return new Simulation(seed, random -> Scenario.small(random).withLoneReplica()).runResumed();
+    return new Simulation(seed, random -> Scenario.small(random).withReplicas(1)).runResumed();
+  }
+
+  /** Cuts the far sites of a small cluster off from one of its three replicas, and nothing else. */
+  static void runWithReplicaOutOfReach(long seed, boolean leads) {
+    new Simulation(seed, random -> Scenario.small(random).withReplicas(3)).loseWayToReplica(leads);
+  }
+
+  private void loseWayToReplica(boolean leads) {
+    application.setUp().forEach(this::define);
+    Peer lost =
+        cluster.replicas().stream()
+            .filter(each -> each.equals(cluster.leader()) == leads)
+            .findFirst()
+            .orElseThrow();
+    var _ =
+        world
+            .links()
+            .cut(
+                (from, to) ->
+                    !from.site().equals(to.site()) && (from.equals(lost) || to.equals(lost)));
+    world.runFor(30 * SECONDS);
+    checkReady();
+    checkService();
+  }
+
+  private void checkReady() {
+    for (Peer cache : cluster.caches()) {
+      Promise.SERVICE_RETURNS.require(
+          cluster.endpoint(cache).backend().isReady(), () -> cache.name() + " is not ready");
+    }
   }
 
   private Map<String, Long> runResumed() {
@@ -119,10 +149,7 @@ public final class Simulation {
     world.runFor(SECONDS);
     clients.stop();
     world.runFor(RECOVERY_NANOS - SECONDS);
-    for (Peer cache : cluster.caches()) {
-      Promise.SERVICE_RETURNS.require(
-          cluster.endpoint(cache).backend().isReady(), () -> cache.name() + " is not ready");
-    }
+    checkReady();
     awaitClients();
     checkService();
     checkWritesWithoutCaches();

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tidemark.simulator.sealing.Sealing;
+import tidemark.testkit.KnownBug;
 
 class SimulationTest {
   private static final int SEEDS = 300;
@@ -59,6 +60,16 @@ class SimulationTest {
       assertTrue(totals.getOrDefault(what, 0L) >= 10, what + " in " + totals);
     }
     assertTrue(totals.get("reads from node") > 5 * totals.get("reads failed with 72000"));
+  }
+
+  @Test
+  void sitesDoWithoutAFollowerThatTheyCannotReach() {
+    Simulation.runWithReplicaOutOfReach(1, /* leads= */ false);
+  }
+
+  @KnownBug(failsWith = "is not ready")
+  void andWithoutSuchALeader() {
+    Simulation.runWithReplicaOutOfReach(1, /* leads= */ true);
   }
 
   @Test
