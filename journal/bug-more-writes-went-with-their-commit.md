@@ -16,6 +16,6 @@
 
 **Why a procedure that commits cannot be held.** Its write and its commit are one message, and PostgreSQL waits for nothing from home between them. In a block it fails with `2D000`. Once that message has left, home could stop it only by reaching PostgreSQL first, which a waking machine need not allow. It could keep others from its rows only by locking those beforehand, and cannot know which they are. A check inside the procedure would mean changing the user's code.
 
-**What else is left.** A simple query with its own `COMMIT` or another command could be cut or rewritten. That was not tried.
+**What else is left.** A simple query with its own `COMMIT` or another command could be cut or rewritten. That was [done later](bug-query-with-its-own-commit.md) for a last `COMMIT`.
 
 **Tests.** In `WritesInDoubtTest`, `norDoesALessPlainQuery`, `norDoesAnExecuteInAnExtendedQuery` and `norDoesACallByNumber` failed before, and `norDoesAProcedureThatCommits` is expected to fail. `HeldCommitsTest` checks that a call by number commits, and that a procedure which has just been given a `COMMIT` may run it. Its `soMayOneThatIsGivenItWhileItsCallerWaits` and `computedSqlSeesTheTimeOfItsStatementAsThatOfItsTransaction` show the two costs, and are expected to fail.

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import tidemark.core.SqlException;
 import tidemark.gateway.effects.CatalogGraph;
 import tidemark.gateway.effects.Code;
@@ -26,6 +27,10 @@ final class CommitHold {
       Set.of("(", "delete", "execute", "insert", "merge", "select", "update", "values", "with");
 
   private static final Set<String> PROCEDURE_VERBS = Set.of("call", "do");
+
+  private static final Set<String> BEGIN_VERBS = Set.of("begin", "start");
+  private static final Pattern PLAIN_COMMIT =
+      Pattern.compile("(commit|end)( work| transaction)?[\\s;]*", Pattern.CASE_INSENSITIVE);
 
   /** A statement that begins or ends a block is short. */
   private static final int MAX_BOUNDARY_CHARS = 1_000;
@@ -68,6 +73,36 @@ final class CommitHold {
       return kind;
     } catch (SqlException _) {
       return Kind.OTHER;
+    }
+  }
+
+  /**
+   * Where a Query's last statement starts, if that commits a block in which all the others have
+   * run. It gives 0 otherwise.
+   */
+  static int offsetOfOwnCommit(String sql, boolean startsInBlock) {
+    try {
+      Lexer lexer = new Lexer(sql);
+      boolean isInBlock = startsInBlock;
+      boolean hasRun = false;
+      boolean isFirst = true;
+      while (lexer.next() != Lexer.Kind.END) {
+        if (isFirst && !lexer.isSymbol(';')) {
+          String verb = Code.fold(lexer.source());
+          if (!isInBlock && BEGIN_VERBS.contains(verb)) {
+            isInBlock = true;
+          } else if (isInBlock && (ROW_VERBS.contains(verb) || PROCEDURE_VERBS.contains(verb))) {
+            hasRun = true;
+          } else {
+            boolean commits = PLAIN_COMMIT.matcher(sql.substring(lexer.start())).matches();
+            return hasRun && commits ? lexer.start() : 0;
+          }
+        }
+        isFirst = lexer.isSymbol(';');
+      }
+      return 0;
+    } catch (SqlException _) {
+      return 0;
     }
   }
 

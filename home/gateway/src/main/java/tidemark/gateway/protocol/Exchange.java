@@ -290,6 +290,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       if (proving.holdsBack(message)) {
         return false;
       }
+      proving.maybeHoldOwnCommit(message);
       proving.presumed.onRun();
       connection.statements.remove("");
       transaction.noteRun();
@@ -375,7 +376,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   /** The query itself may set the timeout. */
   private void keepFromIdling(FramedMessage query) {
-    if (group.isInOurBlock() && query.isLast()) {
+    if ((group.isInOurBlock() || group.holdsWrite) && query.isLast()) {
       IdleClock.stop(connection);
     }
   }

@@ -53,7 +53,7 @@ final class Group {
   /** Whether the site has asked what the transaction has done by the end of it. */
   boolean isAskedSoFar;
 
-  /** Whether a block of ours has been asked for to keep its Query's write from its commit. */
+  /** Whether its Query's write is kept from its commit, by a block of ours or by a cut. */
   boolean holdsWrite;
 
   /** Whether that has been considered, which is done once. */

@@ -47,6 +47,11 @@ final class Proving {
   /** The same, if a block of ours comes to hold a write that would have committed by itself. */
   private Note.@Nullable Prove afterHeldWrite;
 
+  /** The group's Query, if its own COMMIT is kept back until the rest has been answered. */
+  private @Nullable Cut cut;
+
+  private record Cut(String query, int commitOffset) {}
+
   Proving(
       Pool pool,
       ServerConnection connection,
@@ -111,6 +116,7 @@ final class Proving {
 
   void onGroupEnd() {
     afterHeldWrite = null;
+    cut = null;
     beforeCommit = null;
   }
 
@@ -122,9 +128,38 @@ final class Proving {
   }
 
   FramedMessage withoutCommit(FramedMessage query) {
-    return beforeCommit == null
-        ? query
-        : FramedMessage.query(beforeCommit.query().substring(0, beforeCommit.commitOffset()));
+    if (beforeCommit != null) {
+      return FramedMessage.query(beforeCommit.query().substring(0, beforeCommit.commitOffset()));
+    }
+    return cut == null ? query : FramedMessage.query(cut.query.substring(0, cut.commitOffset));
+  }
+
+  /** See {@link CommitHold}. Call it once nothing else holds the Query back. */
+  void maybeHoldOwnCommit(FramedMessage request) {
+    if (request.type() != 'Q'
+        || !request.isLast()
+        || beforeCommit != null
+        || exchange.status == 'E'
+        || group().portals() != Group.Portals.NONE
+        || group().isInOurBlock()
+        || group().holdsWrite) {
+      return;
+    }
+    String sql = FramedMessage.string(request.body());
+    int offset = CommitHold.offsetOfOwnCommit(sql, exchange.status == 'T');
+    if (offset != 0 && mayHold(sql, codeOf(request))) {
+      cut = new Cut(sql, offset);
+      group().holdsWrite = true;
+      exchange.commitHold.onBlock(connection.reported);
+    }
+  }
+
+  /** After an error, a Sync starts the {@link IdleClock} again. */
+  private void sendOwnCommit(Cut held, boolean hasSucceeded) {
+    cut = null;
+    FramedMessage rest =
+        hasSucceeded ? clearances.inRest(held.query, held.commitOffset) : FramedMessage.SYNC;
+    errands.afterAll(() -> exchange.send(rest, () -> {}));
   }
 
   private void commitOnceProved(Note.Prove ask) {
@@ -199,15 +234,8 @@ final class Proving {
     }
     group().isHoldDecided = true;
     String sql = request.type() == 'Q' ? FramedMessage.string(request.body()) : "";
-    boolean isReadAlike =
-        sql.indexOf('\\') < 0
-            || ("on".equals(connection.reported.get("standard_conforming_strings"))
-                && "UTF8".equals(connection.reported.get("client_encoding")));
-    Code code = exchange.transaction.withPrepared(transcript().codeOf(request));
-    if (!isReadAlike
-        || (code.has(Effect.RUNS_PREPARED) && transcript().hasParsed())
-        || !CommitHold.needsBlock(code, transcript().graphBefore)
-        || IdleClock.mayBeShort(connection, sql)) {
+    Code code = codeOf(request);
+    if (!mayHold(sql, code)) {
       return false;
     }
     CommitHold.Kind kind = CommitHold.kindOf(sql);
@@ -224,6 +252,21 @@ final class Proving {
       case OTHER -> {}
     }
     return kind != CommitHold.Kind.OTHER;
+  }
+
+  private Code codeOf(FramedMessage request) {
+    return exchange.transaction.withPrepared(transcript().codeOf(request));
+  }
+
+  private boolean mayHold(String sql, Code code) {
+    boolean isReadAlike =
+        sql.indexOf('\\') < 0
+            || ("on".equals(connection.reported.get("standard_conforming_strings"))
+                && "UTF8".equals(connection.reported.get("client_encoding")));
+    return isReadAlike
+        && !(code.has(Effect.RUNS_PREPARED) && transcript().hasParsed())
+        && CommitHold.needsBlock(code, transcript().graphBefore)
+        && !IdleClock.mayBeShort(connection, sql);
   }
 
   /** If its {@code BEGIN} times out, the write goes as it is. */
@@ -245,6 +288,10 @@ final class Proving {
     char type = message.type();
     if (type == 'Z' && group().isInOurBlock()) {
       endOurBlock(message.status() == 'T');
+      return true;
+    }
+    if (type == 'Z' && cut != null && message.status() != 'I') {
+      sendOwnCommit(cut, message.status() == 'T');
       return true;
     }
     if (type == 'Z' && group().holdsWrite && group().isClosing() && message.status() == 'E') {

@@ -32,6 +32,7 @@ import tidemark.testkit.KnownBug;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class WritesInDoubtTest {
   private static final String LATE_WRITE = "UPDATE t SET v = 'belated'";
+  private static final String UNHELD = LATE_WRITE + "; COMMIT";
   private static final String BREAKS = " -- " + LATE_WRITE;
   private static final String WAITERS = "SELECT count(*) FROM pg_locks WHERE NOT granted";
   private static final String PREPARE = "PREPARE w(text) AS UPDATE t SET v = $1";
@@ -80,7 +81,7 @@ class WritesInDoubtTest {
   @Test
   void itDoesNotReplaceItsClientsNextWrite() throws Exception {
     try (RawClient client = connect("clerk")) {
-      loseWriteOf(client, List.of(query("BEGIN; " + LATE_WRITE + "; COMMIT")));
+      loseWriteOf(client, List.of(query(UNHELD)));
     }
     Eventually.expect("the next write", () -> write("clerk", "next").isEmpty());
     line.deliver();
@@ -93,7 +94,7 @@ class WritesInDoubtTest {
   void theOtherHomeNodesEndItIfItsOwnHasLostPostgres() throws Exception {
     line.cutOffNextOf(home.pids());
     try (RawClient client = connect("clerk")) {
-      loseWriteOf(client, List.of(query("BEGIN; " + LATE_WRITE + "; COMMIT")));
+      loseWriteOf(client, List.of(query(UNHELD)));
       try {
         Eventually.expect("the next write", () -> write("clerk", "next").isEmpty());
       } finally {
@@ -176,6 +177,12 @@ class WritesInDoubtTest {
   }
 
   @Test
+  void norDoesAQueryThatEndsWithItsOwnCommit() throws Throwable {
+    assertOtherRolesWriteStays(2, "", List.of(query("BEGIN; " + LATE_WRITE + "; COMMIT")));
+    assertOtherRolesWriteStays(2, "BEGIN", List.of(query(LATE_WRITE + "; end work;")));
+  }
+
+  @Test
   void norDoesAnExecuteInAnExtendedQuery() throws Throwable {
     FramedMessage parse = parse("", "EXECUTE w('belated')" + BREAKS);
     assertOtherRolesWriteStays(
@@ -190,7 +197,7 @@ class WritesInDoubtTest {
 
   @KnownBug(failsWith = "expected: <next> but was: <belated>")
   void norDoesOneThatNoBlockCanHold() throws Throwable {
-    assertOtherRolesWriteStays(20, "", List.of(query("BEGIN; " + LATE_WRITE + "; COMMIT")));
+    assertOtherRolesWriteStays(20, "", List.of(query(UNHELD)));
   }
 
   @KnownBug(failsWith = "expected: <next> but was: <belated>")

@@ -1,0 +1,99 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static tidemark.e2e.postgres.RawClient.query;
+import static tidemark.e2e.postgres.RawClient.valuesIn;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.harness.Eventually;
+import tidemark.harness.Session;
+
+/** A simple query is answered as by PostgreSQL, though home keeps its last COMMIT back. */
+class OwnCommitsTest {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE t (id int PRIMARY KEY);
+      CREATE TABLE once (id int UNIQUE DEFERRABLE INITIALLY DEFERRED)
+      """;
+
+  private static Fronted fronted;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    fronted = Fronted.start(dir, 4, 4, SCHEMA);
+    fronted.trustEveryone();
+    Eventually.expect("a write", () -> answers(fronted.port(Fronted.FAR), "DELETE FROM t") != null);
+    Eventually.expect("a login", () -> answers(fronted.server().port(), "") != null);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    fronted.close();
+  }
+
+  /** A bar parts the queries. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; INSERT INTO t VALUES (1) RETURNING id; DELETE FROM t WHERE id = 2; COMMIT",
+        "start transaction isolation level serializable;; INSERT INTO t VALUES (1); end work ;",
+        "BEGIN|INSERT INTO t VALUES (1); COMMIT",
+        "BEGIN; INSERT INTO t VALUES (2)|INSERT INTO t VALUES (1); COMMIT",
+        "BEGIN; INSERT INTO t VALUES (1), (1); COMMIT|SELECT 1 FROM t",
+        "BEGIN; INSERT INTO t VALUES (2); SAVEPOINT s|INSERT INTO t VALUES (2); COMMIT"
+            + "|ROLLBACK TO s; COMMIT",
+        "BEGIN; INSERT INTO t VALUES (1); INSERT INTO t VALUES; COMMIT",
+        "BEGIN; INSERT INTO t VALUES (1); COMMIT nonsense",
+        "BEGIN; INSERT INTO t VALUES (1); COMMIT AND CHAIN",
+        "BEGIN; INSERT INTO once VALUES (1), (1); COMMIT",
+        "BEGIN; INSERT INTO t VALUES (length('; COMMIT')); COMMIT",
+        "BEGIN; INSERT INTO t VALUES (1) /* ; COMMIT */ --; COMMIT",
+        "BEGIN; INSERT INTO t VALUES (length(set_config('DateStyle', 'German', true))); COMMIT",
+        "BEGIN; INSERT INTO t VALUES (length(set_config('DateStyle', 'German', false))); COMMIT",
+        "BEGIN; SET LOCAL DateStyle = German|INSERT INTO t VALUES (1); COMMIT",
+        "BEGIN; DO $$BEGIN INSERT INTO t VALUES (1); RAISE NOTICE 'a'; END$$; COMMIT",
+        "BEGIN; DO $$BEGIN INSERT INTO t VALUES (1); COMMIT; END$$; COMMIT",
+        "INSERT INTO t VALUES (1); COMMIT"
+      })
+  void itGetsPostgresOwnAnswers(String script) throws Exception {
+    assertEquals(
+        answers(fronted.server().port(), script), answers(fronted.port(Fronted.FAR), script));
+  }
+
+  @Test
+  void aCancelLeavesItsTransactionFailed() throws Exception {
+    try (Session holder = fronted.admin();
+        RawClient client = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      holder.read("SELECT pg_advisory_lock(1)");
+      client.send(query("BEGIN; INSERT INTO t SELECT 9 FROM pg_advisory_xact_lock(1); COMMIT"));
+      String waiters = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted";
+      Eventually.expect("the write to wait", () -> holder.read(waiters).equals("1"));
+      client.cancel();
+      assertEquals("57014", valuesIn(client.until("Z")));
+      assertEquals('E', client.status);
+    }
+  }
+
+  /** They end with the rows that it has committed. */
+  private static List<String> answers(int port, String script) throws Exception {
+    fronted.direct("DELETE FROM t");
+    List<String> lines = new ArrayList<>();
+    try (RawClient client = new RawClient(port, "app")) {
+      for (String sql : script.split("\\|", -1)) {
+        lines.addAll(client.run(sql));
+      }
+      lines.add(fronted.direct("SELECT id FROM t ORDER BY id"));
+      client.run("ROLLBACK");
+    }
+    return lines;
+  }
+}
