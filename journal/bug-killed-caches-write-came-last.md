@@ -20,6 +20,17 @@ This bug is open.
 
 The permit came with the regular pings. A message of its own would take one round trip, which still doubles every write and limits a row to 12 writes a second. It does nothing for a write that cannot be held. We did not keep it, since a few dozen clients on one row would then wait for many seconds, with no fault at all.
 
-**Not tried.** Asking only after a long wait would slow a busy row just when it has a queue. The neighbours see the death at once, and could hold their writes until the dead cache's permits have run out. That would cover a retry within the site, at no cost on other days.
+**Tried next: a neighbour's word.** Neighbours see the death at once. Holding their writes until the dead cache's permits had run out would stop the site's writes for over 4 s at each death, so we had them tell home instead. A cache named a newly missed neighbour in an immediate ping. Home then sent nothing more for that neighbour's streams, not even a held commit, until a permit echoed a later time. That took about 30 lines and no new message.
+
+With the retry through the neighbour, the old write replaced it in 3 of 3 trials without the change, and in 0 of 3 with it. The retry was confirmed within 0.4 s of the kill either way.
+
+We did not keep it. It changes what every death or split within a site does to the tunnel, and neither the fault checks nor the simulator were run with it. By its design it also leaves these open:
+
+- The retry goes by another site or a direct connection and beats the ping, or the ping is lost.
+- The site has one cache, as in the test below, or the write cannot be held.
+
+The old write would keep its locks until home gave it up, and a living cache that was wrongly missed would wait for a new permit. Neither cost was measured. It is the best candidate so far.
+
+**Not tried.** Asking only after a long wait would slow a busy row just when it has a queue.
 
 **Test.** `WritesInDoubtTest.aKilledCachesWriteDoesNotReplaceItsRetry` is expected to fail.
