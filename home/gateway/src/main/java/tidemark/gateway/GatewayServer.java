@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -34,6 +35,7 @@ public final class GatewayServer implements AutoCloseable {
 
   /**
    * @param network gives the network for a thread
+   * @param isTurnedAway whether the other home nodes were given another PostgreSQL
    * @param credentials with certificates, roles that PostgreSQL lets in without a password are
    *     refused
    */
@@ -42,6 +44,7 @@ public final class GatewayServer implements AutoCloseable {
       PostgresUrl url,
       Timeline timeline,
       Accord accord,
+      BooleanSupplier isTurnedAway,
       PoolSettings settings,
       Credentials credentials,
       Metrics metrics) {
@@ -54,6 +57,7 @@ public final class GatewayServer implements AutoCloseable {
                     url,
                     timeline,
                     accord,
+                    isTurnedAway,
                     settings,
                     credentials,
                     metrics));

@@ -1,6 +1,7 @@
 package tidemark.gateway;
 
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import tidemark.core.Metrics;
 import tidemark.gateway.connection.Dialler;
 import tidemark.gateway.connection.GatewayThread;
@@ -36,6 +37,7 @@ public final class GatewayService {
   final DirectWrites directWrites;
 
   /**
+   * @param isTurnedAway whether the other home nodes were given another PostgreSQL
    * @param credentials with certificates, roles that PostgreSQL lets in without a password are
    *     refused
    */
@@ -45,6 +47,7 @@ public final class GatewayService {
       PostgresUrl url,
       Timeline timeline,
       Accord accord,
+      BooleanSupplier isTurnedAway,
       PoolSettings settings,
       Credentials credentials,
       Metrics metrics) {
@@ -81,11 +84,13 @@ public final class GatewayService {
     LoginChecks checks = new LoginChecks(pool, profiles, roles);
     Convoys convoys = new Convoys(pool, readLimit, metrics);
     BiFunction<Peer, Stream, Stream.Listener> accept =
-        (peer, stream) -> new Lease(pool, profiles, convoys, checks, peer.site(), stream);
+        (peer, stream) ->
+            new Lease(pool, profiles, convoys, checks, isTurnedAway, peer.site(), stream);
     tunnel = new HomeEnd(thread, network, url.machine().random(), pool.queue::grant, accept);
+    tunnel.standAsideWhile(isTurnedAway);
     Deputy deputy = new Deputy(pool, probe, network, accord);
     tunnel.speakFor(new Hearsay(pool, accord.offsets, new Failovers(url), deputy, url.database()));
-    directWrites = new DirectWrites(thread, pool, url);
+    directWrites = new DirectWrites(thread, pool, url, isTurnedAway);
     accord.talkOver(thread, network);
   }
 

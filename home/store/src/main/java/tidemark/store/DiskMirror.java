@@ -189,6 +189,11 @@ public final class DiskMirror implements HomeStore {
     return replica;
   }
 
+  /** See {@link Election#isTurnedAway}. */
+  public boolean isTurnedAway() {
+    return election.isTurnedAway();
+  }
+
   @Override
   public void standAside(String why) {
     if (verdict == null) {

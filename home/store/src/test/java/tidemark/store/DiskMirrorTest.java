@@ -241,7 +241,26 @@ class DiskMirrorTest {
       stop("db-3");
       start("db-3", right);
       awaitAllInStep();
+      assertFalse(isTurnedAway("db-3"));
     }
+  }
+
+  @Test
+  void aNodeThatWasTurnedAwayStaysSoUntilOneThatAgreesIsInTouch() throws IOException {
+    startAll(3);
+    stop("db-3");
+    stop("db-2");
+    DiskCluster.eventually(() -> "db-1".equals(database("db-1").leader()) ? 1 : null);
+    start("db-3", new Silent("shop", List.of("staging:5432"), "2"));
+    awaitObstacle("db-3", "the same --postgres");
+    assertTrue(isTurnedAway("db-3"));
+    assertFalse(isTurnedAway("db-1"));
+    stop("db-1");
+    assertKeptOut("db-3", "the same --postgres");
+
+    start("db-2", new Silent("shop", List.of("staging:5432"), "2"));
+    awaitAllInStep();
+    assertFalse(isTurnedAway("db-3") || isTurnedAway("db-2"));
   }
 
   @Test
@@ -303,6 +322,10 @@ class DiskMirrorTest {
     return running.get(name).store().database();
   }
 
+  private boolean isTurnedAway(String name) {
+    return running.get(name).store().isTurnedAway();
+  }
+
   private void awaitAllInStep() {
     DiskCluster.eventually(
         () ->
@@ -322,6 +345,7 @@ class DiskMirrorTest {
   private void assertKeptOut(String name, String reason) {
     awaitObstacle(name, reason);
     LockSupport.parkNanos(1_500 * Scheduler.MILLIS);
+    DiskCluster.eventually(() -> isTurnedAway(name) ? 1 : null);
     assertNull(database(name).history());
     assertNull(database(name).leader());
   }

@@ -3,6 +3,7 @@ package tidemark.forward;
 import static tidemark.core.Scheduler.SECONDS;
 
 import java.security.SecureRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import tidemark.core.Metrics;
 import tidemark.forward.home.AppAddress;
@@ -37,6 +38,11 @@ public final class AppServer implements AutoCloseable {
                     tokens,
                     new SecureRandom(),
                     metrics));
+  }
+
+  /** Sends the sites elsewhere while that holds. Any thread may call it. */
+  public void standAsideWhile(BooleanSupplier condition) {
+    thread.execute(() -> gateway.standAsideWhile(condition));
   }
 
   /** Sends the sites elsewhere, and blocks while their requests finish. */

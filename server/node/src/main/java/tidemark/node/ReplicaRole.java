@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -278,6 +279,7 @@ public final class ReplicaRole {
       if (postgres != null) {
         var _ = new LikenessServer(scheduler, wiring.network(), postgres.url());
       }
+      BooleanSupplier isTurnedAway = () -> store instanceof DiskMirror copy && copy.isTurnedAway();
       pool =
           postgres == null
               ? null
@@ -296,6 +298,7 @@ public final class ReplicaRole {
                           feed::hurry),
                       this::leader),
                   accord,
+                  isTurnedAway,
                   poolSettings,
                   wiring.network().credentials(),
                   wiring.metrics());
@@ -306,6 +309,9 @@ public final class ReplicaRole {
           app == null || pool == null
               ? null
               : new AppServer(wiring.network()::on, app, pool::coverDirectWrites, wiring.metrics());
+      if (appServer != null) {
+        appServer.standAsideWhile(isTurnedAway);
+      }
     }
 
     @Override

@@ -60,6 +60,7 @@ public final class HomeEnd implements Network.Receiver {
   private final Map<Long, Link> byEpoch = new HashMap<>();
   private final Map<String, Long> missedNanos = new TreeMap<>();
   private boolean isLeaving;
+  private BooleanSupplier isAside = () -> false;
   private Gateway gateway = new Gateway() {};
 
   public HomeEnd(
@@ -93,6 +94,11 @@ public final class HomeEnd implements Network.Receiver {
   /** Has the sites open no more streams here, from their next ping on. */
   public void leave() {
     isLeaving = true;
+  }
+
+  /** While that holds, the sites open no streams here, and keep none of this gateway's bearings. */
+  public void standAsideWhile(BooleanSupplier condition) {
+    isAside = condition;
   }
 
   @Override
@@ -167,6 +173,7 @@ public final class HomeEnd implements Network.Receiver {
           stalled.add(id);
         }
       }
+      boolean standsAside = isAside.getAsBoolean();
       List<Long> grants = grant.apply(peer, ping.wishes());
       send(
           new TunnelMessage.Pong(
@@ -174,7 +181,7 @@ public final class HomeEnd implements Network.Receiver {
               ping.sentNanos(),
               epoch,
               clock.nowNanos(),
-              isLeaving,
+              isLeaving || standsAside,
               gateway.isHindered(),
               stalled,
               streams.values().stream()
@@ -183,7 +190,7 @@ public final class HomeEnd implements Network.Receiver {
                   .toList(),
               grants,
               missed(),
-              bearings),
+              standsAside ? Bearings.NONE : bearings),
           ping.lane());
     }
 

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
@@ -63,6 +64,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
   private final Profiles profiles;
   private final Convoys convoys;
   private final LoginChecks checks;
+  private final BooleanSupplier isTurnedAway;
   private final String site;
   private final Stream stream;
   private final Splitter input = new Splitter("BQF", MAX_WHOLE_BYTES);
@@ -108,12 +110,14 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
       Profiles profiles,
       Convoys convoys,
       LoginChecks checks,
+      BooleanSupplier isTurnedAway,
       String site,
       Stream stream) {
     this.pool = pool;
     this.profiles = profiles;
     this.convoys = convoys;
     this.checks = checks;
+    this.isTurnedAway = isTurnedAway;
     this.site = site;
     this.stream = stream;
     replies = new Replies(pool, site, stream, () -> exchange, this::lose);
@@ -177,7 +181,9 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
       }
       return false;
     }
-    if (open == null) {
+    if (isTurnedAway.getAsBoolean()) {
+      refuse(Pool.notSent("the other home nodes are given another PostgreSQL than this one"));
+    } else if (open == null) {
       taken.remove();
       begin(Note.read(message));
     } else if (firstMessages == null

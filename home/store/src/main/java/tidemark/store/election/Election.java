@@ -86,6 +86,7 @@ public final class Election implements ReplicatedLog {
   private volatile @Nullable String hindrance;
   private volatile Claim claim = Claim.NONE;
   private volatile boolean isBacklogged;
+  private volatile boolean isTurnedAway;
   private volatile Need need = Need.SOME;
 
   private boolean hasLeft;
@@ -182,6 +183,11 @@ public final class Election implements ReplicatedLog {
     return need;
   }
 
+  /** Whether the others were given another PostgreSQL, so that nothing may be run on its own. */
+  public boolean isTurnedAway() {
+    return isTurnedAway;
+  }
+
   /** Tells the others, so that one of them leads at once. It completes when the copy is closed. */
   public CompletableFuture<Boolean> leave() {
     CompletableFuture<Boolean> closed = new CompletableFuture<>();
@@ -246,6 +252,8 @@ public final class Election implements ReplicatedLog {
         peers.inTouch().values().stream()
             .sorted(Comparator.comparing(other -> !other.stage().hasLeader()))
             .toList();
+    peers.weighStrangers(standing());
+    isTurnedAway = peers.isTurnedAway();
     if (role instanceof Lead lead) {
       String why =
           log.state() == OwnLog.State.OPEN ? lead.review(standing()) : "its copy is closed";

@@ -5,6 +5,7 @@ import static tidemark.core.Scheduler.SECONDS;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import tidemark.core.Metrics;
@@ -83,6 +84,11 @@ public final class AppGateway {
   /** Has the caches send their next requests elsewhere. */
   public void leave() {
     tunnel.leave();
+  }
+
+  /** See {@link HomeEnd#standAsideWhile}. */
+  public void standAsideWhile(BooleanSupplier condition) {
+    tunnel.standAsideWhile(condition);
   }
 
   public boolean isBusy() {

@@ -216,6 +216,7 @@ final class Deployment {
                   new MirrorTimeline(
                       accord.offsets, node, replica, mirror, node.self().name(), feed::hurry),
                   accord,
+                  /* isTurnedAway= */ () -> false,
                   PoolSettings.ofSize(setup.poolSize()),
                   Credentials.insecure(),
                   metrics);
