@@ -29,6 +29,8 @@ A check says that it wants nothing kept (`Hidden.UNWANTED`), and home closes a c
 | Never replace a connection whose session would be ended | After a migration under load, that is the whole pool. |
 | Have sites tell home of every session's end | It needs a message for each session. Those connections are the longest idle anyway, and go first. |
 
+The same loop, with the old script, then passed 480 rounds, and no suspected session changed connections.
+
 **Cost.** That wait, in a full pool only. The note that opens a stream has one more value.
 
 **What is left.** A pool that real sessions fill can still take such a connection, which is a known issue. `ProofTest`'s one statement that reads a computed setting now comes before its session's migrations, since it tests the site's answer and not the pool.

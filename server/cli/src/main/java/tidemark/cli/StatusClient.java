@@ -7,17 +7,13 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.util.Base64;
 import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
+import tidemark.check.run.Authorities;
 import tidemark.cli.dev.ClusterFile;
 import tidemark.node.admin.Orders;
 import tidemark.node.admin.SessionList;
@@ -130,17 +126,8 @@ record StatusClient(URI node, String user, @Nullable Path authority) {
   }
 
   private static SSLSocketFactory trusting(Path authority) throws IOException {
-    try (InputStream pem = Files.newInputStream(authority)) {
-      KeyStore roots = KeyStore.getInstance(KeyStore.getDefaultType());
-      roots.load(null, null);
-      roots.setCertificateEntry(
-          "cluster", CertificateFactory.getInstance("X.509").generateCertificate(pem));
-      TrustManagerFactory trust =
-          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      trust.init(roots);
-      SSLContext tls = SSLContext.getInstance("TLS");
-      tls.init(null, trust.getTrustManagers(), null);
-      return tls.getSocketFactory();
+    try {
+      return Authorities.trusting(authority).getSocketFactory();
     } catch (GeneralSecurityException e) {
       throw new UserError("%s is not a certificate: %s", authority, e.getMessage());
     }

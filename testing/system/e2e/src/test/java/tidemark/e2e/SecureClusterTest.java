@@ -105,6 +105,21 @@ class SecureClusterTest {
   }
 
   @Test
+  void statusTrustsEachOfTheJoinedAuthorities(@TempDir Path other) throws Exception {
+    password("init", "--dir=" + other.resolve("old"), "db-1=127.0.0.1");
+    Path joined =
+        Files.writeString(
+            other.resolve("joined.crt"),
+            Files.readString(other.resolve("old/ca.crt"))
+                + Files.readString(secrets.resolve("ca.crt")));
+    ProcessBuilder status =
+        Programs.tidemark("status", "--url=https://127.0.0.1:" + (basePort + 11), "--ca=" + joined);
+    status.environment().put("PGPASSWORD", password);
+    String output = Programs.run(status).output();
+    assertTrue(output.matches("(?s).*eu-1 +eu +relay.*"), output);
+  }
+
+  @Test
   void benchLogsInOverTlsAndChecksItsAnswers() throws Exception {
     ProcessBuilder bench =
         Programs.tidemark(
