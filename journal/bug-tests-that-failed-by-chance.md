@@ -32,6 +32,6 @@ one if home had yet to read the routines, and one if five moves of an address we
 
 **Five needless refusals at once.** In one full run, five of the eight stories of `LostUpdatesTest` that only the log can clear got `40001`, all in their first form, some seconds after the mirror's first copy. We first blamed a change of the catalog and only moved those stories later, but a trace of the mirror's seals showed no such change. The fault was the test's. While the log is late, a story's read is passed through and is not stale, so the story resets its rows and tries again. It then waited for the site to show the reset rows, which a site that had yet to hear of the first try did at once. The next read so missed the reset too, which deletes and inserts every row, and the refusal was right. A new try now waits until the site has the last one's change. With PostgreSQL's sender stopped for 700 ms in every 1.3 s, two runs of 80 plays had 11 such refusals without that wait and none with it. No other kind of story failed, and stops of 500, 800 and 1,300 ms showed nothing either way. Four runs with stops of random length had one without it, and none with it. The full run's logs were gone, so we cannot prove that it had this cause.
 
-**A last hunt.** We ran about 90 classes one by one, most of them once or twice, on 32 cores at a load of 40 to 260. About 30 of those runs had PostgreSQL analyse every changed table each 2 s, and none failed for that. Only `FaultCheckTest` failed more than once. On starved cores it misses its 5.25 s, mostly in the first seconds of nodes that have just started.
+**A last hunt.** We ran 73 classes one by one, most of them once or twice, on 32 cores at a load of 40 to 260. About 30 of those runs had PostgreSQL analyse every changed table each 2 s, though a few classes turn that off. Only `FaultCheckTest` failed. On starved cores it misses its 5.25 s, mostly in the first seconds of nodes that have just started.
 
-**A needless refusal in the fault check, still open.** Twice in some 25 runs in front of PostgreSQL, an `INSERT` got `40001` though no commit had touched its shelf. One was sent during a cut, and one before any fault, at loads of about 80 and 200. We left the judge as it is, since the error is needless. These did not repeat it on a small cluster: a write at each moment of a cut and of its healing, a write after one that the cut had failed, a stale total, join or list before the write, and a commit of 3,072 rows beside that read. A build that logged each refusal showed similar ones for rarely written rows, each after a stale total that was 6 to 14 s old. A total shows no keys, so only `Gap.spares` can clear the write. Our guess, which we did not test, is that `LogPoint.isUntouchedBetween` says no. It takes `touchedTs` and the hashed `PassingStamps` for any time after the read, and not only up to the end of the gap.
+**A needless refusal in the fault check, still open.** Twice in 35 runs in front of PostgreSQL, an `INSERT` got `40001` though no commit had touched its shelf. One was sent during a cut, and one before any fault, at loads of about 80 and 200. We left the judge as it is, since the error is needless. These did not repeat it on a small cluster: a write at each moment of a cut and of its healing, a write after one that the cut had failed, a stale total, join or list before the write, and a commit of 3,072 rows beside that read. A build that logged each refusal showed similar ones for rarely written rows, each after a stale total that was 6 to 14 s old. A total shows no keys, so only `Gap.spares` can clear the write. Our guess, which we did not test, is that `LogPoint.isUntouchedBetween` says no. It takes `touchedTs` and the hashed `PassingStamps` for any time after the read, and not only up to the end of the gap.
