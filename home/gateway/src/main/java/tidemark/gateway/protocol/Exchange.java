@@ -91,6 +91,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   final CommitHold commitHold = new CommitHold();
   private final Cancel cancel;
   private final Vigil vigil;
+  private final Epilogue epilogue;
   private final Awaited<Sent> awaited = new Awaited<>(_ -> {});
 
   /** Whether nothing more is sent until all has been answered. */
@@ -135,6 +136,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     clearances = new Clearances(connection, this, state.applicationName);
     cancel = new Cancel(pool.scheduler, this::requestCancel);
     vigil = new Vigil(pool.scheduler, pool.stopped.watch(connection));
+    epilogue = new Epilogue(connection, this::onReply, this::dropCompletion);
     transaction = new Transaction(pool, connection, state);
     proving = new Proving(pool, connection, owner, this, clearances, errands, awaited);
     connection.handOver(this);
@@ -377,7 +379,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** The query itself may set the timeout. */
   private void keepFromIdling(FramedMessage query) {
     if ((group.isInOurBlock() || group.holdsWrite) && query.isLast()) {
-      IdleClock.stop(connection);
+      epilogue.send();
     }
   }
 
@@ -532,10 +534,18 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   @Override
   public void onMessage(FramedMessage message) {
-    if (!message.isFirst()) {
+    if (message.isFirst()) {
+      epilogue.onMessage(message);
+    } else {
       owner.tell(message);
-      return;
     }
+  }
+
+  private void dropCompletion() {
+    held.removeIf(reply -> reply.type() == 'C');
+  }
+
+  private void onReply(FramedMessage message) {
     char type = message.type();
     Awaited.Request<Sent> request = awaited.onReply(type);
     Sent sent = request == null ? Sent.CLIENTS : request.remark();
@@ -550,7 +560,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       return;
     }
     if (type == 'E' && group.isClosing()) {
-      held.removeIf(reply -> reply.type() == 'C');
+      dropCompletion();
     }
     if (type == 'Z') {
       onReady(message);

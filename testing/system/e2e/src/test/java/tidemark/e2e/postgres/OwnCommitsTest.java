@@ -1,6 +1,7 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static tidemark.e2e.postgres.RawClient.query;
 import static tidemark.e2e.postgres.RawClient.valuesIn;
 
@@ -22,8 +23,14 @@ class OwnCommitsTest {
   private static final String SCHEMA =
       """
       CREATE TABLE t (id int PRIMARY KEY);
-      CREATE TABLE once (id int UNIQUE DEFERRABLE INITIALLY DEFERRED)
-      """;
+      CREATE TABLE once (id int UNIQUE DEFERRABLE INITIALLY DEFERRED);
+      CREATE TABLE slow (id int);
+      CREATE FUNCTION linger() RETURNS trigger LANGUAGE plpgsql AS $$
+      DECLARE b bytea := repeat(repeat('x', 100000), 200)::bytea;
+      BEGIN RETURN CASE WHEN %s IS NULL THEN NEW END; END$$;
+      CREATE TRIGGER linger AFTER INSERT ON slow FOR EACH ROW EXECUTE FUNCTION linger()
+      """
+          .formatted("sha512(b) || ".repeat(50) + "''");
 
   private static Fronted fronted;
 
@@ -80,6 +87,21 @@ class OwnCommitsTest {
       client.cancel();
       assertEquals("57014", valuesIn(client.until("Z")));
       assertEquals('E', client.status);
+    }
+  }
+
+  /** The trigger's last step outlasts the timeout, which PostgreSQL raises at the next message. */
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT"})
+  void aTimeoutThatIsRaisedLateFailsTheWriteAndSparesTheSession(String form) throws Exception {
+    try (RawClient client = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      assertEquals("", valuesIn(client.run("SET statement_timeout = 400")));
+      List<String> replies = client.run(form.formatted("INSERT INTO slow VALUES (1)"));
+      assertEquals("57014", valuesIn(replies));
+      assertEquals(form.startsWith("BEGIN") ? 'E' : 'I', client.status);
+      assertFalse(replies.contains("C INSERT 0 1|"), replies::toString);
+      client.run("ROLLBACK");
+      assertEquals("0", fronted.direct("SELECT count(*) FROM slow"));
     }
   }
 
