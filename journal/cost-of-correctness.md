@@ -33,6 +33,8 @@ A tester also measured sessions that never write, on a busy machine. A page of 6
 
 The check now also allows no `40001` in a session that has read nothing. Most of its writers have soon read every shelf, so the bound of one in 40 still does most of the work.
 
+The rule about the shelf was [eased](bug-refusal-of-an-untouched-row.md) for one write in 200 after a total or a join.
+
 ## After the comparison became lazy
 
 We ran the same command before and after [that change](bug-busy-reads-were-slow.md), alternately. The second commit also had other fixes, among them those of tokens.

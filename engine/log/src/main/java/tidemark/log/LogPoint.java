@@ -118,10 +118,15 @@ public final class LogPoint {
     return part.covers().stream().anyMatch(cover -> cover.stream().allMatch(isUntouched));
   }
 
-  /** Whether no commit after one timestamp, and up to another, has touched a range. */
-  public boolean isUntouchedBetween(KeyRange range, long afterTs, long throughTs) {
+  /**
+   * Whether no commit after one timestamp, and up to another, has touched a range.
+   *
+   * @param countsPassing whether the versions that came and went within a seal count too
+   */
+  public boolean isUntouchedBetween(
+      KeyRange range, long afterTs, long throughTs, boolean countsPassing) {
     RecentChanges.IndexLog index = log.index(range.indexId());
-    PassingStamps passing = index == null ? null : index.passing;
+    PassingStamps passing = index == null || !countsPassing ? null : index.passing;
     return isKnownSince(afterTs)
         && (index == null || index.touchedTs <= afterTs)
         && (passing == null || !passing.mayBeIn(range, afterTs))

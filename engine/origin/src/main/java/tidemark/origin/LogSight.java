@@ -36,8 +36,9 @@ public record LogSight(
     return point.isUntouchedSince(tables, ts);
   }
 
-  public boolean isUntouchedBetween(KeyRange range, long afterTs, long throughTs) {
-    return point.isUntouchedBetween(range, afterTs, throughTs);
+  public boolean isUntouchedBetween(
+      KeyRange range, long afterTs, long throughTs, boolean countsPassing) {
+    return point.isUntouchedBetween(range, afterTs, throughTs, countsPassing);
   }
 
   public @Nullable List<byte[]> keysTouchedBetween(int indexId, long afterTs, long throughTs) {

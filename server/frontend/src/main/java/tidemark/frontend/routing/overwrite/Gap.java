@@ -15,17 +15,19 @@ import tidemark.sql.footprint.Footprint;
  * The part of the log that has every commit which a read may have missed.
  *
  * @param throughTs 0 until the log has brought all of it
+ * @param isFromPostgres whether the read may have seen a version that no seal has
  */
-record Gap(UUID history, long afterTs, long throughTs) {
+record Gap(UUID history, long afterTs, long throughTs, boolean isFromPostgres) {
   Gap through(long ts) {
-    return new Gap(history, afterTs, ts);
+    return new Gap(history, afterTs, ts, isFromPostgres);
   }
 
   Gap and(Gap other) {
     return new Gap(
         other.history,
         history.equals(other.history) ? Math.min(afterTs, other.afterTs) : 0,
-        throughTs == 0 || other.throughTs == 0 ? 0 : Math.max(throughTs, other.throughTs));
+        throughTs == 0 || other.throughTs == 0 ? 0 : Math.max(throughTs, other.throughTs),
+        isFromPostgres || other.isFromPostgres);
   }
 
   /** Whether a log that has all of these commits shows that none has changed a relation. */
@@ -45,7 +47,7 @@ record Gap(UUID history, long afterTs, long throughTs) {
       if (prefixes != null) {
         return prefixes.stream()
             .map(prefix -> KeyRange.prefix(table.id(), Keys.of(prefix.toArray())))
-            .allMatch(range -> sight.isUntouchedBetween(range, afterTs, throughTs));
+            .allMatch(range -> sight.isUntouchedBetween(range, afterTs, throughTs, isFromPostgres));
       }
     }
     return false;

@@ -81,7 +81,7 @@ public record Given(
   }
 
   Gap gap() {
-    return new Gap(history, label, 0);
+    return new Gap(history, label, 0, !(rows instanceof Run));
   }
 
   /** Whether the log shows that PostgreSQL would still answer so. */
