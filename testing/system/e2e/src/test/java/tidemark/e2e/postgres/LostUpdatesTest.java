@@ -478,7 +478,7 @@ class LostUpdatesTest {
 
   private static final List<Story> STORIES =
       Stream.of(LOSING, HARMLESS, HARMLESS_IN_TURN, HARMLESS_BY_LOG).flatMap(List::stream).toList();
-  private static final int TABLES = STORIES.size() + 208;
+  private static final int TABLES = STORIES.size() + 220;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
   private static final AtomicInteger tablesTaken = new AtomicInteger(STORIES.size());
 
@@ -1120,6 +1120,27 @@ class LostUpdatesTest {
       assertEquals("", shop.errorsOf(next, Form.QUERIES), "its retry");
       assertEquals("", shop.errorsOf(SAVE.replace("id = 1", "id = 71")), "a row that has stayed");
       assertEquals("40001", shop.errorsOf(SAVE.replace("id = 1", "id = 3")), "the third row");
+    }
+  }
+
+  @KnownBug(failsWith = "the same delete ==> expected: <40001> but was: <>")
+  void norDoesAnEmptyPollOfItsKeyFreeARefusedDelete() throws Exception {
+    String poll = "SELECT id, total, note FROM @ WHERE id = 1 AND note = ''";
+    try (Shop shop = new Shop()) {
+      shop.readStaleAlone(poll, TAKE, Form.QUERIES);
+      assertEquals("40001", shop.errorsOf(REMOVE));
+      assertEquals("40001", shop.errorsOf(List.of(poll, REMOVE), Form.QUERIES), "the same delete");
+    }
+  }
+
+  @KnownBug(failsWith = "the retry ==> expected: <> but was: <40001>")
+  void aRetryThatLocksARowWhichHasLeftAPollPasses() throws Exception {
+    List<String> locked =
+        List.of("BEGIN", "SELECT id, total FROM @ WHERE id = 1 FOR UPDATE", SAVE, "COMMIT");
+    try (Shop shop = new Shop()) {
+      shop.readStaleAlone("SELECT id, total FROM @ WHERE note = ''", TAKE, Form.QUERIES);
+      shop.errorsOf(locked, Form.QUERIES);
+      assertEquals("", shop.errorsOf(locked, Form.QUERIES), "the retry");
     }
   }
 
