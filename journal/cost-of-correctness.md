@@ -103,3 +103,17 @@ All three runs were working off a backlog, which is worse than any earlier serie
 | Median write, ms | 88.6, 88.1, 88.6 | 87.6, 88.6, 89.1 |
 
 The held commit's round trips to PostgreSQL do not show here, where PostgreSQL is on the same machine. We did not measure what they cost a pool that is short of connections, nor find out why more reads leave the site at the lower rate.
+
+## With a query's own commit held
+
+The same command, three times each and alternately, on `cdd87b77` and at both rates. No answer was wrong. One run at 40,000 had 208 answers in doubt, which we did not look into.
+
+| | 0.3.0 at 40,000 | Now at 40,000 | 0.3.0 at 10,000 | Now at 10,000 |
+|---|---|---|---|---|
+| Median read, ms | 0.24, 0.22, 0.23 | 7.3, 7.9, 10.2 | 0.26, 0.26, 0.26 | 3.6, 4.3, 3.7 |
+| p99, ms | 2.5, 2.5, 2.6 | 27, 72, 1,425 | 4.7, 4.7, 4.6 | 94, 96, 95 |
+| Reads that left the site | None | 0.23%, 0.12%, 0.07% | None | 13.0%, 12.0%, 12.3% |
+| Writes that got `40001` | None | 34, 23, 13 | None | 22, 21, 17 |
+| Median write, ms | 84, 84, 84 | 116, 120, 176 | 84, 84, 84 | 89, 90, 90 |
+
+These lie within the spread of the earlier series. This load sends no simple queries with their own commit and reads no views, so it hardly meets the newest fixes.

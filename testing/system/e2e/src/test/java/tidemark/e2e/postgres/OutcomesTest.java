@@ -86,6 +86,13 @@ class OutcomesTest {
                 && !"postgres".equals(client.parameters.get("tidemark.source")));
   }
 
+  /** While a read in the site is unchecked, a view's commit waits for the site's ruling too. */
+  private void forgetReads() throws Exception {
+    client.close();
+    client = new RawClient(fronted.port(Fronted.FAR), "app");
+    last(client, "SELECT random()");
+  }
+
   @AfterEach
   void disconnect() throws IOException {
     client.close();
@@ -262,6 +269,7 @@ class OutcomesTest {
 
   @Test
   void aPipelineMeetsOneObjectionAtMost() throws Exception {
+    forgetReads();
     String sql = "SELECT n FROM visiting";
     fronted.direct(
         "CREATE OR REPLACE VIEW visiting AS SELECT visit() AS n; GRANT SELECT ON visiting TO app");
@@ -670,6 +678,7 @@ class OutcomesTest {
 
   @Test
   void aLoneQueryIsNeverIdleInATransaction() throws Exception {
+    forgetReads();
     last(client, "CREATE VIEW slow AS SELECT 1 AS n");
     last(client, "SET idle_in_transaction_session_timeout = '1s'");
     try (Session migration = fronted.admin()) {
