@@ -10,6 +10,6 @@
 
 **Cost.** Two small messages, and no round trip.
 
-**What is left.** Under an `idle_in_transaction_session_timeout`, home also sends a lone Flush before it proves a stale read in the client's own transaction. By our reading a late timeout can meet that too. We have not seen it.
+**What is left.** Under an `idle_in_transaction_session_timeout`, home also sends a lone Flush before it proves an earlier read. A tester of this fix made `INSERT; COMMIT` hang so every time, and a query that is cut for a proof now gets the epilogue too. Two of that tester's forms still fail, with no test of ours. A late timeout that meets home's replay of a `SAVEPOINT` ends the session with `08006`. One that follows a write which was not held gives the session's next write `08007` after 3.8 s, if it has a stale read and that idle timeout. Neither commits anything wrongly.
 
-**Test.** `OwnCommitsTest.aTimeoutThatIsRaisedLateFailsTheWriteAndSparesTheSession`.
+**Test.** `OwnCommitsTest.aTimeoutThatIsRaisedLateFailsTheWriteAndSparesTheSession` and `soItDoesWhereTheCommitWaitsForAProofOfAnEarlierRead`.

@@ -378,7 +378,8 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   /** The query itself may set the timeout. */
   private void keepFromIdling(FramedMessage query) {
-    if ((group.isInOurBlock() || group.holdsWrite) && query.isLast()) {
+    if ((group.isInOurBlock() || group.holdsWrite || proving.holdsCommitForProof())
+        && query.isLast()) {
       epilogue.send();
     }
   }

@@ -127,6 +127,10 @@ final class Proving {
         && Statement.readsAlikeAlways(ask.query().substring(ask.commitOffset()));
   }
 
+  boolean holdsCommitForProof() {
+    return beforeCommit != null;
+  }
+
   FramedMessage withoutCommit(FramedMessage query) {
     if (beforeCommit != null) {
       return FramedMessage.query(beforeCommit.query().substring(0, beforeCommit.commitOffset()));

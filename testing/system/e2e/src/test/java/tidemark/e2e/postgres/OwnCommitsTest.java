@@ -105,6 +105,22 @@ class OwnCommitsTest {
     }
   }
 
+  @Test
+  void soItDoesWhereTheCommitWaitsForAProofOfAnEarlierRead() throws Exception {
+    fronted.awaitLocal("SELECT count(*) FROM t");
+    try (RawClient client =
+        new RawClient(
+            fronted.port(Fronted.FAR), "app", "idle_in_transaction_session_timeout", "1min")) {
+      client.run("SET statement_timeout = 400");
+      client.run("BEGIN");
+      client.run("SELECT count(*) FROM t");
+      assertEquals("57014", valuesIn(client.run("INSERT INTO slow VALUES (1); COMMIT")));
+      assertEquals('E', client.status);
+      client.run("ROLLBACK");
+      assertEquals("0", fronted.direct("SELECT count(*) FROM slow"));
+    }
+  }
+
   /** They end with the rows that it has committed. */
   private static List<String> answers(int port, String script) throws Exception {
     fronted.direct("DELETE FROM t");
