@@ -34,6 +34,11 @@ An overruled node that is to go on alone needs a restart.
 ones then overrule its gateway only if they are a majority, and it goes on mirroring until it is stopped. A fix needs the
 caches to know a server's identity across failovers and copies, which was too wide a change to try.
 
+A tester of this fix found two more ways in, for a wrong URL that shares one host with the right one, such as a standby. While
+PostgreSQL restarts, the nodes go by their hosts, and that agreement lasts: 526 writes went to staging. Such a node also
+leads once the others die. Neither has a fix or a test. The first may need only that hosts no longer count for a node whose
+server has been seen to differ.
+
 **Tests.** `WrongPostgresTest`, which also shows the open case, and
 `DiskMirrorTest.aNodeThatWasTurnedAwayStaysSoUntilOneThatAgreesIsInTouch`. The tester's case now sends none of its 360
 writes to staging, and loses none of 1,109.
