@@ -35,6 +35,7 @@ final class Acts {
   private static final Set<String> LEFT_TO_HOME = wordsIn("analyze comment grant revoke");
 
   private static final Pattern UPDATE = Pattern.compile("(?i)\\bupdate\\b");
+  private static final Pattern LOCKING = Pattern.compile("(?i)\\b(lock|truncate|call)\\b");
 
   private static final Set<String> DEFINING =
       wordsIn(
@@ -58,6 +59,17 @@ final class Acts {
     return text.traits().writes
         && text.sql.length() <= MAX_CHARS
         && UPDATE.matcher(text.sql).find();
+  }
+
+  /** Whether it may lock a table against reads. The site lacks the bodies of most writers. */
+  static boolean mayLock(Text text, @Nullable Targets targets) {
+    Traits traits = text.traits();
+    return (traits.writes
+            && !traits.isData
+            && text.sql.length() <= MAX_CHARS
+            && LOCKING.matcher(text.sql).find())
+        || (targets != null
+            && Program.writersAmong(traits.routines.stream(), targets).findAny().isPresent());
   }
 
   /** It spares the commonest reads a look at their words. */

@@ -90,8 +90,8 @@ final class Load {
 
   private boolean hasPostgresAnswered;
 
-  /** Set once its session is about to migrate, after which its query may give other columns. */
-  private boolean precedesMigration;
+  /** Set before its session migrates or locks, after which a look may differ or have to wait. */
+  private boolean needsEarlyLook;
 
   /** Set once a commit has waited for that answer in vain. */
   private boolean isOvertaken;
@@ -353,13 +353,18 @@ final class Load {
         && !isSettled
         && !isOvertaken
         && !hasPostgresAnswered
-        && (precedesMigration || !unmirrored.isEmpty())
+        && (needsEarlyLook || !unmirrored.isEmpty())
         && given != null
         && canAskPostgres(given);
   }
 
-  void onMigrationForeseen() {
-    precedesMigration = true;
+  /** Whether a lock on its tables would keep it from being settled. */
+  boolean canBeLockedOut() {
+    return !isSettled && hasNoLookInSite();
+  }
+
+  void wantEarlyLook() {
+    needsEarlyLook = true;
     isWanted |= !isSettled;
   }
 

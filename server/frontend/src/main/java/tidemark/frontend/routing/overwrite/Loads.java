@@ -207,7 +207,7 @@ final class Loads {
               headStartNanos = routing.nowNanos() | 1;
             });
     if (write.kind() == Overwrite.Kind.DEFINE) {
-      all().forEach(Load::onMigrationForeseen);
+      all().forEach(Load::wantEarlyLook);
     }
     return !wanted.isEmpty();
   }

@@ -326,16 +326,18 @@ public final class OverwriteGuard {
                     run.text() == null || Acts.mayWrite(run.text(), client.routing.targetsAt(0)));
   }
 
-  /** Second looks would wait for a migration's locks, while its commit waited for them. */
+  /** Second looks would wait for a transaction's locks, while its commit waited for them. */
   private boolean mayLockOutLooks(List<WaitingMessage> group) {
     return isInBlock()
         && !loads.isEmpty()
         && Runs.in(group, client.namespace, way::statementOf).stream()
-            .anyMatch(
-                run ->
-                    run.text() != null
-                        && run.text().traits().writes
-                        && !run.text().traits().isData);
+            .flatMap(run -> Stream.ofNullable(run.text()))
+            .anyMatch(text -> (text.traits().writes && !text.traits().isData) || mayLockOut(text));
+  }
+
+  private boolean mayLockOut(Text text) {
+    return loads.all().anyMatch(Load::canBeLockedOut)
+        && Acts.mayLock(text, client.routing.targetsAt(0));
   }
 
   /** False in the transaction that a Flush has left open, and that the next Sync commits. */
@@ -374,6 +376,9 @@ public final class OverwriteGuard {
       foreseen.put(
           run.request(),
           acts.stream().map(act -> narrow(widen(act, text, targets), targets)).toList());
+      if (text != null && mayLockOut(text)) {
+        loads.all().filter(Load::canBeLockedOut).forEach(Load::wantEarlyLook);
+      }
     }
     written = foreseesUnreadable() ? null : written;
   }

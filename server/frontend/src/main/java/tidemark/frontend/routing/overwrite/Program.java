@@ -43,8 +43,12 @@ final class Program {
 
   /** The user's routines that some code calls, and that may write. */
   static Stream<String> writersIn(Lexemes code, Targets targets) {
+    return writersAmong(TextSummary.callsIn(code), targets);
+  }
+
+  static Stream<String> writersAmong(Stream<String> routines, Targets targets) {
     Definitions definitions = Layout.definitionsOf(targets);
-    return TextSummary.callsIn(code)
+    return routines
         .filter(name -> !Mutations.KEY_MAKERS.contains(name))
         .filter(name -> Harm.mayBeWriter(name, definitions))
         .filter(

@@ -49,6 +49,17 @@ class ActsTest {
     assertFalse(mayWriteAnything("UPDATE uncopied SET n = 1", database));
   }
 
+  @Test
+  void plainWritesAreNotTakenToLockATable() {
+    Targets targets = targetsOf(Definitions.NONE);
+    for (String sql : List.of("LOCK t", "TRUNCATE t", "CALL p()", "DO 'BEGIN LOCK t; END'")) {
+      assertTrue(Acts.mayLock(new Text(sql, null), targets), sql);
+    }
+    for (String sql : List.of("UPDATE t SET lock = lower(a)", "TABLE t FOR UPDATE", "NOTIFY t")) {
+      assertFalse(Acts.mayLock(new Text(sql, null), targets), sql);
+    }
+  }
+
   private static boolean mayWriteAnything(String sql, Definitions database) {
     Profile profile = new Profile(true, Map.of(), Map.of(), Map.of(), Map.of());
     Asked asked =
