@@ -18,6 +18,6 @@ The failure that we traced was of the last kind, and its stamp was later than al
 
 **What is left.** Across a migration, a bulk commit or a new leader the log cannot tell, and the site must refuse. It could note the touched keys as soon as it finds the read stale. That takes memory for each such read, and does not help if the event lies among the missed commits, so we did not build it.
 
-**The judge was wrong, and is now looser.** It demanded a proof that a site cannot have after the very faults that the check injects, and passed only because such writes seldom go to an untouched shelf. After a total, a join or a read by tag, it now lets one write in 200 be refused with no commit to its shelf. Reads of one shelf keep the old rule, and the bound of one in 40 stays. We also weighed excusing only the writes that follow a fault, a bulk commit or a migration, but those cover nearly all of a run.
+**The judge was wrong, and is now looser.** It demanded a proof that a site cannot have after the very faults that the check injects, and passed only because such writes seldom go to an untouched shelf. After a total, a join or a read by tag, it now lets one write in 200 be refused with no commit to its shelf. The bound of one in 40 stays. A reviewer agreed that the old rule was wrong, and that the new one is not as strict: nearly every node has run some total, so it misses needless refusals of up to one write in 200, including those that this fix has ended. We also weighed excusing only the writes that follow a fault, a bulk commit or a migration, but those cover nearly all of a run.
 
 **Tests.** `GapTest.aVersionThatCameAndWentCountsOnlyForAnAnswerOfPostgres` failed before, and two others there are known to fail. `RefusalsTest` has the judge's bounds.

@@ -6,6 +6,6 @@
 
 **Cause.** The tools and `check` each had their own code for this, and both read one certificate.
 
-**Fix.** They share one reader, which takes every certificate. It costs nothing.
+**Fix.** They share one reader, which takes every certificate. A file that has a key after its certificate, which they used to take, now gets an error that names it.
 
 **Test.** `SecureClusterTest.statusTrustsEachOfTheJoinedAuthorities` failed before.

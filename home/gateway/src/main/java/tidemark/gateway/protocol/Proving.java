@@ -312,6 +312,12 @@ final class Proving {
       exchange.sendUnseen(FramedMessage.query("ROLLBACK"), _ -> {});
       return true;
     }
+    if (type == 'Z' && beforeCommit != null && message.status() == 'E') {
+      // The epilogue has stopped the idle clock, and a Sync starts it again.
+      beforeCommit = null;
+      errands.afterAll(() -> exchange.send(FramedMessage.SYNC, () -> {}));
+      return true;
+    }
     boolean runsTriggers = group().commit() == Group.Commit.TRIGGERED;
     if (runsTriggers && type == 'E') {
       group().moveCommit(Group.Commit.FAILED);

@@ -121,6 +121,20 @@ class OwnCommitsTest {
     }
   }
 
+  @Test
+  void aQueryThatFailsBeforeSuchACommitLeavesTheIdleTimeoutRunning() throws Exception {
+    fronted.awaitLocal("SELECT count(*) FROM t");
+    try (RawClient client =
+        new RawClient(
+            fronted.port(Fronted.FAR), "app", "idle_in_transaction_session_timeout", "5s")) {
+      client.run("BEGIN");
+      client.run("SELECT count(*) FROM t");
+      assertEquals("22012", valuesIn(client.run("INSERT INTO slow VALUES (1 / 0); COMMIT")));
+      assertEquals('E', client.status);
+      assertEquals("25P03", client.read().field('C'));
+    }
+  }
+
   /** They end with the rows that it has committed. */
   private static List<String> answers(int port, String script) throws Exception {
     fronted.direct("DELETE FROM t");
