@@ -67,6 +67,7 @@ among [the known issues](../docs/known-issues.md).
 - [A copy of the primary took over by answering first](bug-copy-answered-first.md)
 - [A copy replaced a running primary whose slot had been dropped](bug-copy-beside-a-primary-without-its-slot.md)
 - [A copy that ran as a primary took over with no promotion](bug-copy-took-over.md)
+- [A COPY's early tag, and a timeout's code](bug-replies-of-a-copy-and-a-timeout.md)
 - [A custom setting became empty where it should have been reset](bug-custom-setting-reset-to-empty.md)
 - [A cut inside a pipeline lost a confirmed setting or lock in silence](bug-state-lost-inside-a-pipeline.md)
 - [A damaged head kept a cache from ever starting](bug-damaged-disk-head.md)
@@ -102,6 +103,7 @@ among [the known issues](../docs/known-issues.md).
 - [A home node that missed a failover and the upgrade after it wrote to the former primary](bug-missed-failover-and-upgrade.md)
 - [A home node that restarted while it could not seal refused everything](bug-restart-without-a-seal.md)
 - [A home node that waited for the third took every site down](bug-waiting-node-took-the-sites.md)
+- [A home node that was turned away still ran the sites' statements](bug-turned-away-gateway.md)
 - [A home node that woke ran writes that had been given up](bug-late-write-after-a-pause.md)
 - [A home node whose election met a full disk never stood again](bug-election-never-held-again.md)
 - [A home that was resumed from a snapshot of its memory went unnoticed](bug-resumed-from-a-snapshot.md)
@@ -112,6 +114,7 @@ among [the known issues](../docs/known-issues.md).
 - [A killed cache's write committed after its retry](bug-killed-caches-write-came-last.md)
 - [A large commit crossed a thin link ten times and more](bug-large-commit-copies.md)
 - [A leader that alone could not reach the promoted standby kept the lead](bug-leader-missed-a-failover.md)
+- [A leader that the sites cannot reach goes on leading (open)](bug-leader-out-of-the-sites-reach.md)
 - [A leader whose disk failed its reads kept the lead](bug-unreadable-disk-kept-the-lead.md)
 - [A leader with a stalled disk, or no path to PostgreSQL, kept the lead](bug-leader-that-does-nothing.md)
 - [A leader with damaged rows kept the lead](bug-damaged-leader.md)
@@ -155,6 +158,7 @@ among [the known issues](../docs/known-issues.md).
 - [A poll that showed another row counted as a second read](bug-poll-that-showed-another-row.md)
 - [A pool saved a stale copy on another connection](bug-stale-copy-on-another-connection.md)
 - [A pool's next connection missed what its own write had seen](bug-read-passed-a-write.md)
+- [A pool's own next write passes for a commit that its read has missed](bug-own-commit-taken-for-a-missed-one.md)
 - [A pooled connection kept old types, a setting, and another session's constant](bug-stale-types-and-computed-fields.md)
 - [A prepared `use_token` failed whenever it was passed through](bug-token-call-in-postgres.md)
 - [A procedure could not commit after a `Parse` and a `Flush`](bug-call-after-flush.md)
@@ -220,6 +224,7 @@ among [the known issues](../docs/known-issues.md).
 - [A short `statement_timeout` failed a statement that had finished](bug-review-under-a-short-timeout.md)
 - [A short stall of a gateway failed the writes in its queue](bug-queued-writes-and-a-stalled-gateway.md)
 - [A silent primary passed for a running one, and the caches did not move](bug-silent-primary-passed-for-unfenced.md)
+- [A simple query with its own `COMMIT` started late](bug-query-with-its-own-commit.md)
 - [A site confirmed a commit that PostgreSQL never made](bug-commit-confirmed-in-site.md)
 - [A site joined a later catalog with earlier rows](bug-catalog-ahead-of-rows.md)
 - [A site kept what an older session read under a policy that had been edited by hand](bug-old-policys-answer-was-kept.md)
@@ -230,9 +235,11 @@ among [the known issues](../docs/known-issues.md).
 - [A site ran the built-in to_jsonb where the database had its own](bug-row-overloads.md)
 - [A site read some texts as another version of PostgreSQL does](bug-versions-read-differently.md)
 - [A site served the row that a short-lived policy hid](bug-policy-that-came-and-went.md)
+- [A site's own checks cost a session its connection, and then its life](bug-checks-took-a-sessions-connection.md)
 - [A site's standby confirmed a commit that a failover then lost](bug-site-standby-confirms-commits.md)
 - [A slot was left behind, to fill the disk](bug-slots-left-behind.md)
 - [A slow but steady reader was cut off as a stalled one](bug-slow-reader-taken-for-stalled.md)
+- [A slow write got `08007` when only home's probe had stalled](bug-stalled-probe-gave-up-a-write.md)
 - [A slower request put an older token back in the cookie](bug-slow-response-lowers-the-cookie.md)
 - [A stale outer join, or an empty read by an expression, let a duplicate in](bug-rows-that-were-not-there.md)
 - [A stale read made an ORM drop a save, or make a duplicate](bug-stale-read-decided-a-write.md)
@@ -274,6 +281,7 @@ among [the known issues](../docs/known-issues.md).
 - [A transaction that was sent whole could get 40001](bug-whole-transaction-split.md)
 - [A transaction undid a commit that had already returned](bug-stale-read-written-back.md)
 - [A transaction's `now()` is the time of its hand-over (open)](bug-transaction-begins-late.md)
+- [A transaction's own lock blocked its second look](bug-own-lock-blocked-a-second-look.md)
 - [A transaction's own token claimed writes that its snapshot lacked](bug-own-token-beyond-snapshot.md)
 - [A trial promotion of the second home's standby moved the caches](bug-trial-promotion-moved-the-caches.md)
 - [A trigger that was made while a lone write waited undid a commit](bug-trigger-behind-a-lone-write.md)
@@ -294,6 +302,7 @@ among [the known issues](../docs/known-issues.md).
 - [A write in doubt replaced its role's later write, if either was `SELECT f()`](bug-query-in-doubt-came-last.md)
 - [A write in doubt started late, and replaced a write of another role](bug-late-write-replaced-anothers.md)
 - [A write replaced a new row that a stale list had lacked](bug-row-that-a-list-lacked.md)
+- [A write that ended just at its timeout got no ReadyForQuery](bug-late-timeout-hung-a-held-write.md)
 - [A write that had waited for PostgreSQL got its error after 5 s](bug-doubt-outlasted-the-deadline.md)
 - [A write that lies in a stopped server process's socket starts late](bug-write-in-a-stopped-servers-socket.md)
 - [A write that should have been skipped was run](bug-skipped-write-ran.md)
@@ -311,6 +320,7 @@ among [the known issues](../docs/known-issues.md).
 - [After a reset in a routine, `application_name` was empty](bug-name-blank-after-a-routine.md)
 - [After a reset, `application_name` was empty until the transaction ended](bug-name-blank-until-the-commit.md)
 - [After a restore, the mirror waited until somebody wrote](bug-idle-restore.md)
+- [After a stale total, a write to an untouched row was refused (partly open)](bug-refusal-of-an-untouched-row.md)
 - [After a trial promotion, caches still came to use the trial server](bug-tie-between-homes-passed-for-a-move.md)
 - [After an adoption and a removal, a promoted standby was ignored](bug-erased-adoption.md)
 - [After DROP COLUMN, deleted rows came back](bug-index-on-a-dropped-column.md)
@@ -394,6 +404,7 @@ among [the known issues](../docs/known-issues.md).
 - [One locked table took every view out of the sites until the next migration](bug-views-stayed-out.md)
 - [One long statement within the limit killed a cache](bug-long-text-killed-a-cache.md)
 - [One overloaded cache kept home's link busy, and cut off other sites](bug-flood-of-streams.md)
+- [One refusal and a poll freed the save of a row that had left it](bug-refusal-that-freed-lost-rows.md)
 - [One role at its connection limit kept others from the pool](bug-one-roles-limit.md)
 - [One table's rewrite delays every seal](bug-rewrite-delays-every-seal.md)
 - [One virtual column sent all views and policies home](bug-id-beyond-16-bits.md)
@@ -469,8 +480,11 @@ among [the known issues](../docs/known-issues.md).
 - [The slot could fill PostgreSQL's disk while home ran without a leader](bug-slot-without-a-leader.md)
 - [The slot of a role that lost REPLICATION stayed, and held WAL](bug-slot-of-a-role-without-replication.md)
 - [The Spring recipe lost a body that was written after its request's thread had left](bug-spring-late-body.md)
+- [The tests of a stopped process raced a signal and the pool](bug-test-of-a-stopped-process.md)
 - [The text of a view or a policy was not checked for routines](bug-routines-in-views.md)
+- [The tools read only the first certificate of `--ca`](bug-tools-read-one-authority.md)
 - [The tools said nothing of a listed host that they could not reach](bug-unreachable-host-unreported.md)
+- [Three flaws in what follows a stale poll (open)](bug-retries-after-a-stale-poll.md)
 - [Three guesses about login triggers were wrong](bug-login-triggers-taken-on-trust.md)
 - [Three HTTP queries of short rows ended a cache](bug-http-rows-exhaust-the-heap.md)
 - [Three migrations failed although they were sent through Tidemark](bug-forbidden-migrations.md)
@@ -502,6 +516,7 @@ among [the known issues](../docs/known-issues.md).
 - [With the nginx rules, one visitor stopped all of a site's writes](bug-long-head-stopped-nginx.md)
 - [With the shipped nginx rules, one POST ran 11 times](bug-redirect-ran-a-post-again.md)
 - [Without a locale, `--exclude bücher` excluded nothing](bug-arguments-without-a-locale.md)
+- [Without TLS, two caches of one name make their site unready (open)](bug-twin-cache-without-tls.md)
 - [Writers were refused while a far transaction held their row](bug-row-of-a-far-transaction.md)
 - [Writes and settings that the pool's scan did not see](bug-unseen-writes-and-settings.md)
 - [Writes failed after a standby had given only a query's first row](bug-first-row-from-a-standby.md)
