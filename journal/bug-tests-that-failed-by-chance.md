@@ -36,4 +36,4 @@ one if home had yet to read the routines, and one if five moves of an address we
 
 **A needless refusal in the fault check.** Twice in 35 runs in front of PostgreSQL, an `INSERT` got `40001` though no commit had touched its shelf. One was sent during a cut, and one before any fault, at loads of about 80 and 200. We left the judge as it is, since the error is needless. These did not repeat it on a small cluster: a write at each moment of a cut and of its healing, a write after one that the cut had failed, a stale total, join or list before the write, and a commit of 3,072 rows beside that read. A build that logged each refusal showed similar ones for rarely written rows, each after a stale total that was 6 to 14 s old. A total shows no keys, so only `Gap.spares` can clear the write. We guessed that `LogPoint.isUntouchedBetween` says no, and [a later trace](bug-refusal-of-an-untouched-row.md) bore that out.
 
-**A pipeline that needed a ruling.** `OutcomesTest.aPipelineMeetsOneObjectionAtMost` cuts the site off, and expects the rest of a pipeline to run. It failed in a full run just after the fix for writers behind new views. In a loop it failed 4 of 20 rounds with that fix and none of 22 without. Its session had read in the site during the set-up, and until that read is checked, each commit of a new view's writer now waits for the site's ruling. That is the fix's purpose, so the test now takes a session that has read nothing, and passed 20 of 20 so. `aLoneQueryIsNeverIdleInATransaction` does the same. We had first suspected that the gateway's permit ran out after the cut, but four of five rounds passed even with 1.1 s more.
+**A pipeline that needed a ruling.** `OutcomesTest.aPipelineMeetsOneObjectionAtMost` cuts the site off, and expects the rest of a pipeline to run. It failed in a full run just after the fix for writers behind new views. In a loop it failed 4 of 20 rounds with that fix and none of 22 without. Its session had read in the site during the set-up, and until that read is checked, each commit of a new view's writer now waits for the site's ruling. That is the fix's purpose, so the test now takes a session that has read nothing, and passed 20 of 20 so. `aLoneQueryIsNeverIdleInATransaction` does the same as a precaution, though it had not failed. We had first suspected that the gateway's permit ran out after the cut, but four of five rounds passed even with 1.1 s more.

@@ -37,7 +37,7 @@ caches to know a server's identity across failovers and copies, which was too wi
 A tester of this fix found two more ways in, for a wrong URL that shares one host with the right one, such as a standby. While
 PostgreSQL restarts, the nodes go by their hosts, and that agreement lasts: 526 writes went to staging. Such a node also
 leads once the others die. Neither has a fix or a test. The first may need only that hosts no longer count for a node whose
-server has been seen to differ.
+server has been seen to differ. Two nodes with the same wrong URL are a majority, and took 2,540 writes to staging.
 
 **Tests.** `WrongPostgresTest`, which also shows the open case, and
 `DiskMirrorTest.aNodeThatWasTurnedAwayStaysSoUntilOneThatAgreesIsInTouch`. The tester's case now sends none of its 360
