@@ -1,20 +1,51 @@
 package tidemark.feed;
 
+import tidemark.log.Frame;
+
 /**
  * What a development cluster does to one site's log. Partitions are given as a bit each.
  *
  * @param slow their rows are left out of the log, and come only as repairs
  * @param lagging their rows come by no path
- * @param stalled no part of the log reaches the site, though probes are answered
+ * @param stalledAfterTs the site can fetch the log up to here, and gets no more of it
+ * @param unproved the site's probes get no answers
  */
-public record FeedFault(long slow, long lagging, boolean stalled) {
-  public static final FeedFault NONE = new FeedFault(0, 0, false);
+public record FeedFault(long slow, long lagging, long stalledAfterTs, boolean unproved) {
+  public static final long NEVER = Long.MAX_VALUE;
+  public static final FeedFault NONE = new FeedFault(0, 0, NEVER, false);
+
+  /** A stalled log stops where it is, though probes are answered. */
+  public FeedFault(long slow, long lagging, boolean stalled) {
+    this(slow, lagging, stalled ? 0 : NEVER, false);
+  }
+
+  public FeedFault andPartitions(long moreSlow, long moreLagging) {
+    return new FeedFault(slow | moreSlow, lagging | moreLagging, stalledAfterTs, unproved);
+  }
+
+  public FeedFault stallingAfter(long ts) {
+    return new FeedFault(slow, lagging, ts, unproved);
+  }
+
+  public FeedFault withProofs(boolean areGiven) {
+    return new FeedFault(slow, lagging, stalledAfterTs, !areGiven);
+  }
+
+  boolean stalled() {
+    return stalledAfterTs != NEVER;
+  }
 
   long withheld() {
     return slow | lagging;
   }
 
-  boolean blocks(int partition) {
-    return stalled || (partition != FeedMessage.WHOLE_LOG && (lagging >>> partition & 1) != 0);
+  boolean blocks(FeedMessage.Fetch fetch) {
+    return fetch.afterTs() >= stalledAfterTs
+        || (fetch.partition() != FeedMessage.WHOLE_LOG && (lagging >>> fetch.partition() & 1) != 0);
+  }
+
+  /** As much of a frame as may reach the site. */
+  Frame passing(Frame frame) {
+    return stalled() ? frame.through(stalledAfterTs) : frame;
   }
 }

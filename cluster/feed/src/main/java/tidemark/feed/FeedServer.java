@@ -296,6 +296,9 @@ public final class FeedServer {
       log.reshapeQueued(relay.site());
     }
     live.hurry(relay.site());
+    if (fault(relay.site()).unproved()) {
+      return;
+    }
     outbox.sendLive(
         relay,
         new Answer(

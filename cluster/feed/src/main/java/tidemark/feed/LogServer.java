@@ -120,7 +120,7 @@ final class LogServer {
     if (history == null
         || !history.epochs().has(fetch.epoch(), fetch.afterTs())
         || fetch.afterTs() >= database.closedTs()
-        || faults.apply(to.site()).blocks(fetch.partition())
+        || faults.apply(to.site()).blocks(fetch)
         || !ofAllSites.isOpen(ALL_SITES_BYTES_PER_SECOND, scheduler.nowNanos())
         || !allowance.isOpen(SITE_BYTES_PER_SECOND, scheduler.nowNanos())) {
       refuse(to, fetch, Reason.TRY_LATER);
@@ -189,11 +189,13 @@ final class LogServer {
             }));
   }
 
-  private void send(Peer to, Fetch fetch, History history, Frame frame) {
+  private void send(Peer to, Fetch fetch, History history, Frame whole) {
+    FeedFault fault = faults.apply(to.site());
+    Frame frame = fault.passing(whole);
     boolean wholeLog = fetch.partition() == WHOLE_LOG;
     Frame shaped =
         wholeLog
-            ? shaper.shaped(to.site(), frame).withholding(faults.apply(to.site()).withheld())
+            ? shaper.shaped(to.site(), frame).withholding(fault.withheld())
             : cut(frame.only(1L << fetch.partition()), fetch);
     byte[] message =
         FeedCodec.encodeCompressed(

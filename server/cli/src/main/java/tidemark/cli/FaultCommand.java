@@ -26,6 +26,10 @@ import tidemark.cli.dev.DevCommand;
       "  slow SITE PARTITION  one log partition (0 to 63) stalls on its usual path to the site",
       "  lag SITE PARTITION   that partition's records reach the site by no path",
       "  stall SITE           none of the log reaches the site, while requests still flow",
+      "  release SITE         the stalled log flows again",
+      "  release-to SITE TOKEN  the log reaches the site up to the token, and no further",
+      "  stall-proofs SITE    the site gets no proofs of freshness, while its log still flows",
+      "  release-proofs SITE  it gets them again",
       "  fill-disk NODE       a cache's writes to its disk fail",
       "  slow-disk NODE       each read and write of a cache's disk takes 0.4 s",
       "  heal                 end every cut, and every fault of the log or a disk"

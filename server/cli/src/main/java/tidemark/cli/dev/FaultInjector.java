@@ -58,13 +58,20 @@ final class FaultInjector {
       case "slow-disk" -> afflict(slowDisks, target);
       case "slow" -> {
         long bit = partitionBit(operands.getLast());
-        changeFeed(target, was -> new FeedFault(was.slow() | bit, was.lagging(), was.stalled()));
+        changeFeed(target, was -> was.andPartitions(bit, 0));
       }
       case "lag" -> {
         long bit = partitionBit(operands.getLast());
-        changeFeed(target, was -> new FeedFault(was.slow(), was.lagging() | bit, was.stalled()));
+        changeFeed(target, was -> was.andPartitions(0, bit));
       }
-      case "stall" -> changeFeed(target, was -> new FeedFault(was.slow(), was.lagging(), true));
+      case "stall" -> changeFeed(target, was -> was.stallingAfter(0));
+      case "release-to" -> {
+        long token = token(operands.getLast());
+        changeFeed(target, was -> was.stallingAfter(token));
+      }
+      case "release" -> changeFeed(target, was -> was.stallingAfter(FeedFault.NEVER));
+      case "stall-proofs" -> changeFeed(target, was -> was.withProofs(false));
+      case "release-proofs" -> changeFeed(target, was -> was.withProofs(true));
       default -> heal();
     }
     return String.join(" ", request) + ": done";
@@ -74,7 +81,8 @@ final class FaultInjector {
     return switch (action) {
       case "kill", "stop", "start", "pause", "resume", "fill-disk", "slow-disk" -> List.of("NODE");
       case "cut" -> List.of("SITE|NODE");
-      case "add", "stall" -> List.of("SITE");
+      case "add", "stall", "release", "stall-proofs", "release-proofs" -> List.of("SITE");
+      case "release-to" -> List.of("SITE", "TOKEN");
       case "slow", "lag" -> List.of("SITE", "PARTITION");
       case "heal" -> List.of();
       default -> throw new UserError("'%s' is not an action: see `tidemark fault --help`", action);
@@ -141,6 +149,13 @@ final class FaultInjector {
       throw new UserError("there is no site '%s': `tidemark status` lists them", name);
     }
     return name;
+  }
+
+  private static long token(String text) {
+    if (!text.matches("\\d{1,18}")) {
+      throw new UserError("'%s' is not a token: `SHOW tidemark.token` gives one", text);
+    }
+    return Long.parseLong(text);
   }
 
   private static long partitionBit(String text) {

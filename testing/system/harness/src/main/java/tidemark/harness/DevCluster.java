@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import tidemark.cli.Control;
 import tidemark.cli.dev.ClusterFile;
 import tidemark.testkit.FreePorts;
 
@@ -109,6 +110,14 @@ public final class DevCluster implements AutoCloseable {
     return nodes().stream().filter(node -> node.name().equals(name)).findFirst().orElseThrow();
   }
 
+  /** The names of a site's caches that are neither dead nor paused. */
+  public List<String> runningCaches(String site) {
+    return nodes().stream()
+        .filter(node -> !node.isReplica() && node.site().equals(site) && node.isRunning())
+        .map(ClusterFile.Entry::name)
+        .toList();
+  }
+
   public String jdbcUrl(String node) {
     return "jdbc:postgresql://127.0.0.1:" + node(node).sqlPort() + "/tidemark?user=tidemark";
   }
@@ -162,11 +171,9 @@ public final class DevCluster implements AutoCloseable {
         .orElseThrow(() -> new AssertionError(node + " has no series " + series));
   }
 
-  /** Runs {@code tidemark fault}, which must succeed. */
-  public void fault(String... action) throws IOException, InterruptedException {
-    List<String> arguments = new ArrayList<>(List.of("fault", "--dir=" + dir));
-    arguments.addAll(List.of(action));
-    Programs.run(Programs.tidemark(arguments)).requireSuccess();
+  /** Does what {@code tidemark fault} does, without the time that a JVM takes to start. */
+  public void fault(String... action) throws IOException {
+    Control.call(dir, "dev cluster", List.of(action));
   }
 
   public void awaitReady(String node) throws InterruptedException {

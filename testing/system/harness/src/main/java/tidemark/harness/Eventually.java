@@ -19,6 +19,7 @@ public final class Eventually {
       throws InterruptedException {
     long startNanos = System.nanoTime();
     Exception last = null;
+    long pauseMillis = 2;
     while (System.nanoTime() - startNanos < timeout.toNanos()) {
       try {
         if (condition.call()) {
@@ -27,7 +28,8 @@ public final class Eventually {
       } catch (Exception e) {
         last = e;
       }
-      Thread.sleep(50);
+      Thread.sleep(pauseMillis);
+      pauseMillis = Math.min(50, 2 * pauseMillis);
     }
     throw new AssertionError("waited " + timeout.toSeconds() + " s for " + what, last);
   }

@@ -135,6 +135,21 @@ record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
     }
   }
 
+  /**
+   * A token for every commit so far. It comes from home's cache, so the far site learns nothing.
+   */
+  long position() throws SQLException {
+    try (Session home = new Session(connect(port("home-1"), "shop", "app", "secret"))) {
+      home.read("SELECT pg_current_wal_insert_lsn()");
+      return home.token();
+    }
+  }
+
+  /** The far site's gate, which holds nothing yet. */
+  Gate gate() {
+    return new Gate(this, "eu");
+  }
+
   /** For a {@link RawClient}, which has no SCRAM. */
   void trustEveryone() throws IOException, SQLException {
     Files.writeString(
@@ -148,6 +163,18 @@ record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
       Eventually.expect(
           "the site to answer " + sql,
           () -> session.read(sql) != null && !session.source().equals("postgres"));
+    }
+  }
+
+  /**
+   * Waits until the far node answers a query from its own memory, with every commit so far. Until
+   * then it would fetch the rows from home, and so get them fresh whatever a {@link Gate} holds.
+   */
+  void awaitCached(String sql) throws Exception {
+    try (Session session = far().withToken(position())) {
+      Eventually.expect(
+          "the site to cache " + sql,
+          () -> session.read(sql) != null && session.source().equals("node"));
     }
   }
 
