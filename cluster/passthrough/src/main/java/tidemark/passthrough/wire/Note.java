@@ -327,6 +327,76 @@ public sealed interface Note {
    */
   record Heard(List<String> veto) implements Note {}
 
+  /**
+   * What the next Query, Execute or FunctionCall must not change unchecked. Even one that names
+   * nothing asks for a {@link Position}.
+   *
+   * @param id rises with each of a session's
+   * @param tables the oids of those whose change the site has to hear of, by a {@link Touched}
+   * @param target the oid of the table that the statement names, or 0
+   * @param isTargetSpared whether the statement's own rows there, which its tag counts, are
+   *     harmless
+   * @param rows those whose change fails the statement
+   */
+  record Suspects(
+      long id, List<Long> tables, long target, boolean isTargetSpared, List<StaleRows> rows)
+      implements Note {
+    private void writeFields(ByteWriter out) {
+      out.varLong(id).list(tables, (table, to) -> to.varLong(table));
+      out.varLong(target).bool(isTargetSpared).list(rows, StaleRows::writeTo);
+    }
+
+    private static Suspects readFields(ByteReader in) {
+      return new Suspects(
+          in.varLong(),
+          in.list(ByteReader::varLong),
+          in.varLong(),
+          in.bool(),
+          in.list(StaleRows::readFrom));
+    }
+  }
+
+  /** How far the WAL had come after those {@link Suspects} arrived, and before their commit. */
+  record Position(long id, long token) implements Note {}
+
+  /**
+   * The statement has changed some of its {@link Suspects#tables}. Nothing more runs or commits
+   * until a {@link Recheck} has come.
+   *
+   * @param isTagExact whether it has changed just as many of its target's rows as its tag says
+   */
+  record Touched(long id, List<Long> tables, boolean isTagExact, Stage stage) implements Note {
+    /** How far the statement has come. */
+    public enum Stage {
+      /** Its tag or its error follows the recheck. */
+      HELD,
+      /** Its tag and a ReadyForQuery follow at once, and the site keeps them until it is sure. */
+      ANSWERED,
+      /** It has yet to run, and may commit by itself, so any stale row fails it. */
+      UNPROBED
+    }
+  }
+
+  /**
+   * The site's answer to a {@link Touched}. It overtakes the messages that wait.
+   *
+   * @param isUndecided whether the log has not come in time, which fails the statement
+   * @param later these take the place of those with their ids, which have been sent already
+   */
+  record Recheck(List<StaleRows> rows, boolean isUndecided, List<Suspects> later) implements Note {
+    /** Whether the statement stands, with no need to ask PostgreSQL. */
+    public boolean isClear() {
+      return rows.isEmpty() && !isUndecided;
+    }
+  }
+
+  /**
+   * Answers a {@link Recheck} that is not clear, of a statement that has been answered.
+   *
+   * @param error the ErrorResponse with which its transaction has now failed; empty if it has not
+   */
+  record Rechecked(byte[] error) implements Note {}
+
   /** The first Sync that awaits its answer will have none. */
   record SyncIgnored() implements Note {}
 
@@ -439,6 +509,20 @@ public sealed interface Note {
       case Guard guard -> out.int8('g').string(guard.sql).varLong(guard.token);
       case Objection objection -> out.int8('O').string(objection.sql).bool(objection.isLasting);
       case Heard heard -> out.int8('H').list(heard.veto, (sql, to) -> to.string(sql));
+      case Suspects suspects -> suspects.writeFields(out.int8('u'));
+      case Position position -> out.int8('@').varLong(position.id).varLong(position.token);
+      case Touched touched ->
+          out.int8('t')
+              .varLong(touched.id)
+              .list(touched.tables, (table, to) -> to.varLong(table))
+              .bool(touched.isTagExact)
+              .int8(touched.stage.ordinal());
+      case Recheck recheck ->
+          out.int8('k')
+              .list(recheck.rows, StaleRows::writeTo)
+              .bool(recheck.isUndecided)
+              .list(recheck.later, Suspects::writeFields);
+      case Rechecked rechecked -> out.int8('K').bytes(rechecked.error);
       case SyncIgnored _ -> out.int8('i');
       case Refused refused -> out.int8('x').bytes(refused.error).varLong(refused.groupsRun);
       case Piece(FramedMessage part) ->
@@ -519,6 +603,17 @@ public sealed interface Note {
       case 'g' -> new Guard(in.string(), in.varLong());
       case 'O' -> new Objection(in.string(), in.bool());
       case 'H' -> new Heard(in.list(ByteReader::string));
+      case 'u' -> Suspects.readFields(in);
+      case '@' -> new Position(in.varLong(), in.varLong());
+      case 't' ->
+          new Touched(
+              in.varLong(),
+              in.list(ByteReader::varLong),
+              in.bool(),
+              in.oneOf(Touched.Stage.values()));
+      case 'k' ->
+          new Recheck(in.list(StaleRows::readFrom), in.bool(), in.list(Suspects::readFields));
+      case 'K' -> new Rechecked(in.bytes());
       case 'i' -> new SyncIgnored();
       case 'x' -> new Refused(in.bytes(), in.varLong());
       case '+' -> new Piece(new FramedMessage((char) in.int8(), in.bytes(), in.bool(), in.bool()));
