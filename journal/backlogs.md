@@ -72,7 +72,7 @@ The lanes now go to the table with most reads for each step that it has left. Th
 
 ## What is left
 
-While a new leader seals a large backlog, its tables are withheld, so their reads fall on PostgreSQL and can be refused. `BacklogsTest.norDoTheirReadsLeaveWhileTheNewLeaderCatchesUp` is expected to fail.
+While a new leader seals a large backlog, its tables are withheld, so their reads fall on PostgreSQL and can be refused. `BacklogsTest.noReadsLeaveTheSitesWhileANewLeaderCatchesUp` is expected to fail.
 
 ## At a small size
 

@@ -8,4 +8,4 @@
 
 **Fix.** It now goes by bytes, and by the server's version. It cuts the result at 63 bytes, as the `SET` that restores it would. PostgreSQL cuts before it escapes, so a name that grows beyond that is shorter here.
 
-**Test.** `LoginStateTest.itsApplicationsNameIsEscapedAsPostgresDoesIt`.
+**Test.** `LoginStateTest.anApplicationsNameIsEscapedAsPostgresDoesIt`.

@@ -12,4 +12,4 @@ We later tried ten more such changes, and answers outlived two: the renaming of 
 
 **Cost.** About 0.2 ms of PostgreSQL's time for each seal, with 1,563 collations. We did not time the later two.
 
-**Test.** `LooseNamesTest.norOneThatOnlyASuperuserCanMake` and `AlteredBuiltInsTest.aKeptAnswerEndsWithWhatItRestsOn`.
+**Test.** `LooseNamesTest.noAnswerOutlivesAChangeThatOnlyASuperuserCanMake` and `AlteredBuiltInsTest.aKeptAnswerEndsWithWhatItRestsOn`.

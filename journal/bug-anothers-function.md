@@ -15,6 +15,6 @@ If there is none, and every known routine is as it was, then only temporary ones
 | **`pg_depend`'s, in the gaps between the temporary schemas** | A table that was just dropped also counts, which errs on the safe side. |
 
 **What is left.** A migration that replaces or drops a routine is treated as before, and so is the session that makes a temporary one.
-We tried suspecting only a transaction that may have called such a routine (`mayMissCallsOf`). `CarriedStateTest.norDoesAnyOtherThatItNeverRan` still failed. A routine that has gone leaves no name, so any call may have been of it, and a trigger or a view that came and went needs no call at all. We took it back.
+We tried suspecting only a transaction that may have called such a routine (`mayMissCallsOf`). `CarriedStateTest.aFunctionThatASessionNeverRanDoesNotEndIt` still failed. A routine that has gone leaves no name, so any call may have been of it, and a trigger or a view that came and went needs no call at all. We took it back.
 
 **Tests.** `CarriedStateTest.anotherSessionsTemporaryFunctionEndsNoSession` and `LostUpdatesTest.aHarmlessCallIsLeftAloneThoughAnotherSessionMakesAFunction` were known to fail. `CatalogGraphTest` has the changes that must still count.

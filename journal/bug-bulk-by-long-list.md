@@ -25,5 +25,5 @@ such functions would never be complete, so `FrugalRewrite` counts the work. A co
 on 16 times the rows that it has been given. Once one goes beyond that, every copy fails at once, and the pages are fetched
 again. Without that shared mark each page would still have paid for a try.
 
-**Tests.** `HeavyRequestsTest.aBulkUpdateByALongListIsNotRepeatedOnEachPage` and `norIsOneThatComputesItsList`, and
+**Tests.** `HeavyRequestsTest.aBulkUpdateByALongListIsNotRepeatedOnEachPage` and `aBulkUpdateThatComputesItsListIsNotRepeatedOnEachPage`, and
 `RowKeeperTest.rowsThatABulkUpdateMakesManyTimesWiderAreDropped`.

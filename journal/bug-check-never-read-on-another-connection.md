@@ -7,4 +7,4 @@
 **Fix.** `check --pool` gives each cache a client without tokens. A rival at home adds, moves or deletes a row. The client then writes it, and lists its shelf on another connection, at each cache of its site in turn.
 Each round has a row of its own and ends at any error, so the right answer is always known. One round must be through before the faults begin, so no run passes with nothing judged.
 
-**Test.** `FaultCheckTest.norInFrontOfPostgres` now has these clients too. Against a cluster of a4563a02, one run of 15 s failed with 2 of 497 such reads wrong, both after a move, and with no other promise broken.
+**Test.** `FaultCheckTest.noPromiseBreaksInFrontOfPostgresWhileALeaderARelayAndALinkFail` now has these clients too. Against a cluster of a4563a02, one run of 15 s failed with 2 of 497 such reads wrong, both after a move, and with no other promise broken.

@@ -9,4 +9,4 @@ first suspected that the offset had moved at the change of leader.
 
 **Fix.** The witness names the server, and waits until two neighbouring positions give neighbouring tokens, which shows that the node knows that server. No check of the history changed.
 
-**Test.** `FaultCheckTest.norInFrontOfPostgres`, which failed twice of twice before the fix.
+**Test.** `FaultCheckTest.noPromiseBreaksInFrontOfPostgresWhileALeaderARelayAndALinkFail`, which failed twice of twice before the fix.

@@ -8,4 +8,4 @@
 
 **Fix.** Each statement of a group is raised to it (`LocalRun.sharedTs`). It costs nothing.
 
-**Test.** `PassedTokensTest.soDoesOneThatClearsItsTokenBesideTheRead`.
+**Test.** `PassedTokensTest.aConnectionThatClearsItsTokenBesideTheReadStillSharesItsRoles`.

@@ -10,4 +10,4 @@
 
 **Cost.** If a machine really was paused, and its site is out of reach as it wakes, a running statement is stopped up to 4 s later.
 
-**Test.** `TunnelTest.butNotBecauseItsClockIsSetForward` failed before.
+**Test.** `TunnelTest.homeForsakesNoStreamBecauseItsClockIsSetForward` failed before.

@@ -12,4 +12,4 @@
 
 **What is left.** `FETCH` needs the portal's columns, and `MOVE` or `FETCH ABSOLUTE` its number of rows. The site keeps neither for every portal, and an empty stand-in would turn an error into a wrong answer.
 
-**Tests.** `FetchedInPartsTest.sqlCanCloseAPortalWhoseRowsAllCameAtOnce` was an expected failure. `andMoveInIt` is one.
+**Tests.** `FetchedInPartsTest.sqlCanCloseAPortalWhoseRowsAllCameAtOnce` was an expected failure. `sqlCanMoveInAPortalWhoseRowsAllCameAtOnce` is one.

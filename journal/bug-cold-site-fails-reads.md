@@ -17,6 +17,6 @@ The first runs had 28 times the rows and ten times the reads, so this does not s
 them, in a run that escaped that bug, it had its rows after 6 s and refused nothing, but 6,800 reads found no free connection in 5 s. One that had too little processor for them even when warm answered next to nothing, and the other site lost no read or write.
 
 **What has no fix.** Until its rows have come, a site's reads need home or PostgreSQL. If there are more than those can take, and the rows take longer than the 5 s that a read may wait, some must fail. [Cold starts](cold-start.md) lists what was
-done to shorten that time. `ColdSitesTest.soDoesOneWhoseRowsTakeLongerToComeThanAReadMayWait` is expected to fail.
+done to shorten that time. `ColdSitesTest.aSiteWhoseRowsTakeLongerToComeThanAReadMayWaitStillTakesMoreReadsThanHomeCould` is expected to fail.
 
 **Warmth** was never seen to be wrong about the indexes that a cache had planned. It cannot count one that nobody has read yet, so a site that is at 100% can get colder when new queries come. `pin` names such tables ahead.

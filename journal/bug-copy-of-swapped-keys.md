@@ -14,4 +14,4 @@ That replaces the earlier rule. If the row's last move is not sealed yet, it kee
 **Wrong guesses.** Our first test swapped keys from a thread of its own, and passed without the fix on a busy machine. So did a script against the release, with twelve such rows: one quiet reading is enough.
 Our second swapped at every call of the stream, and so starved the seals. It now swaps once in each seal.
 
-**Tests.** `SortedCopyTest.andThoughLongRowsSwapTheirKeysBeforeEverySeal` timed out without the fix on one of its two servers. `aRowThatHasMovedIsKnownOnlyByItsKeyInTheSnapshot` replaces the test of the earlier rule.
+**Tests.** `SortedCopyTest.aCopyEndsThoughLongRowsSwapTheirKeysBeforeEverySeal` timed out without the fix on one of its two servers. `aRowThatHasMovedIsKnownOnlyByItsKeyInTheSnapshot` replaces the test of the earlier rule.

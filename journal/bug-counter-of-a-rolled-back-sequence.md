@@ -15,4 +15,4 @@ Tables that already have such ids keep them.
 | Reset the counter when the sequence is made | Another open transaction may be using the same id, and may be the one that commits. |
 | Never give an id twice | That needs a stored counter of ids, and would leave a record behind for each try. |
 
-**Tests.** `TransactionsTest.aNewSequenceOwesNothingToOneThatWasRolledBack` and `norToOneThatIsStillOpen`.
+**Tests.** `TransactionsTest.aNewSequenceOwesNothingToOneThatWasRolledBack` and `aNewSequenceOwesNothingToOneThatIsStillOpen`.

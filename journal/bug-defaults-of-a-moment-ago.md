@@ -17,7 +17,7 @@ Neither a site nor home lets it share a try that had begun too early.
 
 **Cost.** For under a second after such a statement, logins at that site take a round trip.
 
-**Test.** `LoginStateTest.itHasTheDefaultsThatItsSiteHasJustConfirmed`.
+**Test.** `LoginStateTest.aLoginHasTheDefaultsThatItsSiteHasJustConfirmed`.
 
 ## Changes that were made elsewhere
 
@@ -40,5 +40,5 @@ news is later than the last change of the catalog in that log.
 **Cost.** Each SQL login takes a round trip, which an application that connects for each request pays each time. To log in and read a table took 117 ms in place of 10 at a site 80 ms away (medians of 30, against the snapshot c7923c7b, on a busy machine).
 No login succeeds while home or PostgreSQL is out of reach, where a known one used to for 9 s.
 
-**Tests.** In `LoginStateTest`: `itHasTheDefaultsThatItsTokenCovers`, `itHasTheDefaultsThatWereJustSetElsewhere` and `aQueryOverHttpHasTheDefaultsThatItAsksFor`. In `GatewayTest`: `aKnownLoginNeedsOnlyNewsFromAfterItCame`
+**Tests.** In `LoginStateTest`: `aLoginHasTheDefaultsThatItsTokenCovers`, `aLoginHasTheDefaultsThatWereJustSetElsewhere` and `aQueryOverHttpHasTheDefaultsThatItAsksFor`. In `GatewayTest`: `aKnownLoginNeedsOnlyNewsFromAfterItCame`
 and `aNewSessionIsRefusedInTimeIfHomeIsSilent`.

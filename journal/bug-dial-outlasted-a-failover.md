@@ -15,4 +15,4 @@ But with only that, writes were still down for 31 s in both of two runs.
 
 **What is left.** The script asks for at most 5 s of errors, which is less than Patroni itself takes here. So it still fails.
 
-**Tests.** `LinkTest.aDialToASilentPrimaryIsNotWaitedOutOnceThatIsReplaced` failed before. `ProbedSocketsTest.oneThatIsClosingWaitsOnlyBrieflyForTheServersLastWord` holds the socket's part, without TLS, and was not run before the fix.
+**Tests.** `LinkTest.aDialToASilentPrimaryIsNotWaitedOutOnceThatIsReplaced` failed before. `ProbedSocketsTest.aClosingSocketWaitsOnlyBrieflyForTheServersLastWord` holds the socket's part, without TLS, and was not run before the fix.

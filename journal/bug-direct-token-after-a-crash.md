@@ -10,7 +10,7 @@
 
 **Cost.** After each such loss of a connection, a made-up token can have up to 16 MB of WAL written.
 
-A node that restarts and finds the server of its `OFFSET` file does the same (`soItDoesIfTheHomeNodeHasRestartedSince`).
+A node that restarts and finds the server of its `OFFSET` file does the same (`aTokenBeyondTheEndOfTheLogStaysGoodIfTheHomeNodeHasRestartedSince`).
 
 **What is left.** A home node still refuses the token if it has not reconnected yet, or if it started after the crash with an empty disk or beside another cluster.
 

@@ -10,4 +10,4 @@
 
 **Cost.** Beside a temporary table or an analysis, a query's own error can become `40001`. The retry gets the real one from home.
 
-**Test.** `StandbyTest.norIfOnlyARoutineReadsIt`.
+**Test.** `StandbyTest.theErrorOfAViewThatComesAndGoesIsNotShownIfOnlyARoutineReadsIt`.

@@ -22,4 +22,4 @@ The first change alone gained nothing that these runs show, and the second was n
 
 **Cost.** On a full link, a lost packet holds up the other requests of its turn.
 
-**Tests.** `QuicSenderTest`, which counted 2,700 streams for 3,000 requests before, `BetweenSitesTest.requestsThatFindTheWindowFullDoNotGetAStreamEach`, which found 253, and `andEachOfThemArrivesOnce`.
+**Tests.** `QuicSenderTest`, which counted 2,700 streams for 3,000 requests before, `BetweenSitesTest.requestsThatFindTheWindowFullDoNotGetAStreamEach`, which found 253, and `eachRequestThatFindsTheWindowFullArrivesOnce`.

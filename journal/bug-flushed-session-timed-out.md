@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `SessionDetailsTest.oneThatHasYetToSyncIsNotIdle` failed before.
+**Test.** `SessionDetailsTest.aSessionThatHasYetToSyncIsNotIdle` failed before.
 
 **A second find of that tester is open.** A Describe of a prepared query makes home parse it on a connection that lacks it. That takes a snapshot, so a `BEGIN ISOLATION LEVEL` in the same pipeline gets `25001`. No fix was tried. `aDescribeLeavesTheIsolationLevelOpen` is expected to fail.

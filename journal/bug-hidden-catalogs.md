@@ -12,4 +12,4 @@
 
 **Still open.** A role that may not read `pg_settings`, `pg_db_role_setting` or `pg_extension` is refused at login, with PostgreSQL's message. Only those say which settings it has, and where they come from.
 
-**Tests.** `SharedPoolTest.aRoleThatMayNotReadACatalogLogsInAndWrites`. `soDoesOneThatMayNotReadTheSettings` is expected to fail.
+**Tests.** `SharedPoolTest.aRoleThatMayNotReadACatalogLogsInAndWrites`. `aRoleThatMayNotReadTheSettingsLogsInAndWrites` is expected to fail.

@@ -14,4 +14,4 @@
 
 **What is left.** If the proxy hangs for every home node, nothing can reach PostgreSQL to end the process. An open transaction behind a hung proxy keeps its locks, as it did before and as on a direct connection, and so does a batch that has filled the proxy's socket.
 
-**Tests.** `HungProxyTest`. Its two tests of one node failed with a lock timeout before. `itIsFreedThoughTheProxyHangsForAll` is expected to fail.
+**Tests.** `HungProxyTest`. Its two tests of one node failed with a lock timeout before. `aRowIsFreedThoughTheProxyHangsForAll` is expected to fail.

@@ -15,4 +15,4 @@ That second rule is kept in memory, so [a new connection has to work it out agai
 
 **Cost.** One look-up in a set for each streamed enum value.
 
-**Tests.** `WrongRowsTest.norIsOneThatWasAddedAndRenamedBetweenTwoReadingsOfTheCatalog` and `norIsOneWhoseFirstNameHasGoneToAnother`. Both failed before.
+**Tests.** `WrongRowsTest.aLabelThatWasAddedAndRenamedBetweenTwoReadingsOfTheCatalogIsNotServed` and `aRenamedLabelWhoseFirstNameHasGoneToAnotherIsNotServed`. Both failed before.

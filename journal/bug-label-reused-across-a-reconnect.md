@@ -12,4 +12,4 @@ takes those labels for new, in the rows of transactions that are older than the 
 
 **Cost.** One query for each connection, if any table has an enum.
 
-**Test.** `WrongRowsTest.norWhenHomeHasConnectedAgainBeforeItsCommit`.
+**Test.** `WrongRowsTest.aRenamedLabelIsNotServedWhenHomeHasConnectedAgainBeforeItsCommit`.

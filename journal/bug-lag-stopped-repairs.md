@@ -13,4 +13,4 @@ The test's own strong reads are refused in the same way, which is why it reporte
 
 **What is left.** The test turns off the giving up of tables, so a home that is starved for all of 90 s would still fail it. We did not reproduce a stall of that length.
 
-**Tests.** `RepairTest.aComparisonEndsThoughTheStreamStaysBehind` and `BacklogTest.soDoAFewRowsWithLongValues`.
+**Tests.** `RepairTest.aComparisonEndsThoughTheStreamStaysBehind` and `BacklogTest.aFewRowsWithLongValuesThatOutrunTheStreamRestTheirTable`.

@@ -10,4 +10,4 @@
 
 I first planted for every statement in such a database, taking the cost to be a connection. A tester showed that an insert sent together with `lastval()` then lost that connection, and with it its `currval()`.
 
-**Test.** `CarriedStateTest.itOutlastsOneWhereAnyStatementMayDrawAnId`.
+**Test.** `CarriedStateTest.lastvalOutlastsAFullPoolWhereAnyStatementMayDrawAnId`.

@@ -29,5 +29,5 @@ A call that needs planting costs a new connection.
 | Another home node | The record is in the memory of the one that read it. |
 | A role without `TEMP` or PL/pgSQL, or with an external token; a database with an event trigger | Home cannot make the sequence, replace the connection, or do so unnoticed. |
 
-**Tests.** In `CarriedStateTest`: `lastvalOutlastsAFullPool`, which was expected to fail before, `itOutlastsAConnectionThatIsClosedToo`, `aCarriedValueNeverStandsForALaterOne`, `norOutlivesADiscard`, `readingItLeavesNoLibraryThatRefusesASetting` and
+**Tests.** In `CarriedStateTest`: `lastvalOutlastsAFullPool`, which was expected to fail before, `lastvalOutlastsAConnectionThatIsClosed`, `aCarriedValueNeverStandsForALaterOne`, `aCarriedValueDoesNotOutliveADiscard`, `readingItLeavesNoLibraryThatRefusesASetting` and
 `theNextSessionDoesNotWaitForALockOnThatSequence`. `currvalOutlastsAFullPool` is expected to fail.

@@ -10,4 +10,4 @@
 
 **A wrong guess.** The seed began to fail with the new check of stale reads, so we thought that the check had held the read back. A trace showed that the read left its site at once, and sparing plain reads that check changed nothing.
 
-**Test.** `RoutedRunTest.soIsOneThatRunsLateAfterAFailover` was the expected failure.
+**Test.** `RoutedRunTest.aReadThatRunsLateAfterAFailoverIsAnsweredInTime` was the expected failure.

@@ -12,4 +12,4 @@
 
 **What is left.** Under an `idle_in_transaction_session_timeout`, home also sends a lone Flush before it proves an earlier read. A tester of this fix made `INSERT; COMMIT` hang so every time, and a query that is cut for a proof now gets the epilogue too. A reviewer saw that this left the idle clock stopped if such a query failed, so a Sync now follows that (`aQueryThatFailsBeforeSuchACommitLeavesTheIdleTimeoutRunning`). Two of that tester's forms still fail, with no test of ours. A late timeout that meets home's replay of a `SAVEPOINT` or a `RELEASE` ends the session with `08006` or `08007`, as in 47 of 7,038 transactions near a timeout of 50 ms. One that follows a write which was not held gives the session's next write `08007` after 3.8 s, if it has a stale read and that idle timeout. Neither commits anything wrongly.
 
-**Test.** `OwnCommitsTest.aTimeoutThatIsRaisedLateFailsTheWriteAndSparesTheSession` and `soItDoesWhereTheCommitWaitsForAProofOfAnEarlierRead`.
+**Test.** `OwnCommitsTest.aTimeoutThatIsRaisedLateFailsTheWriteAndSparesTheSession` and `aLateTimeoutSparesTheSessionWhereTheCommitWaitsForAProofOfAnEarlierRead`.

@@ -8,4 +8,4 @@
 
 **Fix.** None has been built. Followers could tell the leader of sites that ask them for it in vain. That needs a rule for two sites that each reach another replica, or the lead would change hands without end.
 
-**Test.** `SimulationTest.andWithoutSuchALeader` is known to fail, and `sitesDoWithoutAFollowerThatTheyCannotReach` is its control.
+**Test.** `SimulationTest.sitesDoWithoutALeaderThatTheyCannotReach` is known to fail, and `sitesDoWithoutAFollowerThatTheyCannotReach` is its control.

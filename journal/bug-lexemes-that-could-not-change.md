@@ -8,4 +8,4 @@
 
 **Fix.** `TextScan` makes its own list. Nothing else changed one.
 
-**Test.** `CrampedNodesTest.andOneThatIsJustShortEnoughForHomeToRead`.
+**Test.** `CrampedNodesTest.aTextThatIsJustShortEnoughForHomeToReadIsPassedThrough`.

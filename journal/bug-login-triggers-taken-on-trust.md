@@ -12,4 +12,4 @@
 
 In the mirrored database a failed look is as a rule only a slow moment, and a pin would end the role's open sessions. So there such a role's new connection is refused with `57P03` instead. `aLoginToTheMirroredDatabaseIsRefusedIfNobodyCanListItsTriggers` covers that.
 
-**Tests.** In `LoginStateTest`, both cases of `andIfHomeCouldOnceOrItsRoleMayNotListTriggers`, and `aTriggersBoundOnStalenessHoldsThoughItIsTheDefault`. All failed before.
+**Tests.** In `LoginStateTest`, both cases of `whatATriggerSetsUnseenIsAsOfTheLoginIfHomeCouldOnceLookOrItsRoleMayNotListTriggers`, and `aTriggersBoundOnStalenessHoldsThoughItIsTheDefault`. All failed before.

@@ -12,4 +12,4 @@ its heap has room for the second copy, and otherwise ends the session with `5320
 
 **Cost.** Before it refuses, that check waits for a collection, and so do the other sessions of its event loop.
 
-**Tests.** `CrampedNodesTest.aLongTextBeyondLatin1IsPassedThrough` and `soIsOneOfMillionsOfWords`.
+**Tests.** `CrampedNodesTest.aLongTextBeyondLatin1IsPassedThrough` and `aTextOfMillionsOfWordsIsPassedThrough`.

@@ -16,5 +16,5 @@ also fires when the series is absent and a node is down.
 
 **Cost.** An idle cache sends home one small message in 5 s.
 
-**Tests.** `LaggingFollowerTest.itIsNotReadyWhileOnlyTheLogReachesIt`,
+**Tests.** `LaggingFollowerTest.aFollowerIsNotReadyWhileOnlyTheLogReachesIt`,
 `UnreadinessTest.aCacheThatReachesOnlyItsRelayIsNotReady`, and the case of dead home nodes in `alerts-test.yml`.

@@ -12,4 +12,4 @@
 **Cost.** For the second and the last, each new connection leaves errors in the server's log.
 
 **Tests.** In `SharedPoolTest`: `aRoleThatLacksARightWhichThePoolCanDoWithoutIsNotPinned` and `aRoleThatMayNotReadACatalogLogsInAndWrites`. In `LoginStateTest`: `aLoginTriggerNeitherBarsNorPinsARoleThatMayNotReadACatalog`
-and `itDoesPinThatRoleIfItMayHaveTakenALock`.
+and `aLoginTriggerPinsARoleThatMayNotReadLocksIfItMayHaveTakenOne`.

@@ -14,4 +14,4 @@
 
 In a rerun with `postgis_topology` no session ended, but none used the standby either. That was [mended later](bug-topology-turned-the-standby-off.md).
 
-**Tests.** `CatalogGraphTest.theCastOfATopologyPinsNoSession`, three new cases of `allUnreadCodeMayKeepStateUnlessItIsVouchedFor`, and `GivingWayTest.soDoesOneOfAnotherDatabaseWhenThoseHaveTheirHalfOfThePool`. All failed before.
+**Tests.** `CatalogGraphTest.theCastOfATopologyPinsNoSession`, three new cases of `allUnreadCodeMayKeepStateUnlessItIsVouchedFor`, and `GivingWayTest.aSessionOfAnotherDatabaseGivesWayWhenThoseHaveTheirHalfOfThePool`. All failed before.

@@ -10,4 +10,4 @@
 
 **Cost.** If the leader's clock is set back by over 2 s, `now()` goes back with it, as PostgreSQL's does. A tester of the fix also saw it waver while timestamps stay ahead: by up to 18 ms, and by 1.35 s beside a pause of the leader.
 
-**Test.** `NowTest.itComesBackWithAClockThatWasAnHourAhead`.
+**Test.** `NowTest.nowComesBackWithAClockThatWasAnHourAhead`.

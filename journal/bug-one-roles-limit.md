@@ -11,4 +11,4 @@ queue, so nobody waits behind them. The pool and a login's try give up only conn
 
 The mirrored database's limit still counts as the server's, since nearly all connections are of that database.
 
-**Tests.** In `SharedPoolTest`: `aRoleAtItsLimitLeavesOthersTheirConnections`, `aRolesIdleConnectionsMakeWayForItsOtherLogins` and `itsOwnSessionsTakeTurns`.
+**Tests.** In `SharedPoolTest`: `aRoleAtItsLimitLeavesOthersTheirConnections`, `aRolesIdleConnectionsMakeWayForItsOtherLogins` and `theSessionsOfARoleAtItsLimitTakeTurns`.

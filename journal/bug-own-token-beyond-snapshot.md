@@ -20,4 +20,4 @@ have not been written since. Otherwise it gets `40001`. An `INSERT`, `UPDATE`, `
 
 **Cost.** On a busy database, a query of a busy table that hands back its transaction's token gets `40001` at nearly every try, and rightly so. Such a client has to hand in its token with the first query only.
 
-**Tests.** In `PassedTokensTest`: `itsOwnTokenFailsAQueryThatWouldMissAWriteMadeDuringTheFirst`, `butNeitherAQueryOfOtherTablesNorAWrite` and `aTransactionMayHandBackItsOwnTokenOrRepeatAPosition`.
+**Tests.** In `PassedTokensTest`: `aTransactionsOwnTokenFailsAQueryThatWouldMissAWriteMadeDuringTheFirst`, `aTransactionsOwnTokenFailsNeitherAQueryOfOtherTablesNorAWrite` and `aTransactionMayHandBackItsOwnTokenOrRepeatAPosition`.

@@ -11,4 +11,4 @@
 **Still open.** A transaction that takes such a role and then migrates still gets the error. The pool learns a session's role only between transactions, and the block has to be in the text before the `SET` has run.
 PostgreSQL has no way to run a `DO` only if it may. Leaving the blocks out for every login that could take such a role would bring back [refused updates](bug-updates-refused-during-an-index-build.md) for owners who have the right.
 
-**Tests.** `SessionsTest.anOwnerWhoMayNotUsePlpgsqlCanDropAColumn` and `soCanASessionThatHasTakenSuchAnOwnersRole`. `soCanATransactionThatHasJustTakenIt` is expected to fail.
+**Tests.** `SessionsTest.anOwnerWhoMayNotUsePlpgsqlCanDropAColumn` and `aSessionThatHasTakenARoleWithoutPlpgsqlCanDropAColumn`. `aTransactionThatHasJustTakenARoleWithoutPlpgsqlCanDropAColumn` is expected to fail.

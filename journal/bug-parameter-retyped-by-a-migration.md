@@ -27,4 +27,4 @@ A kept answer and a standby's rows come without types. So a named statement with
 | Fail once | The next run has the new types all the same, and the error is needless if the migration came first. |
 | Have home parse every named statement | Each connection would wait for home once for each ordinary read. |
 
-**Tests.** In `OutcomesTest`, `aPreparedStatementsParameterKeepsItsTypeThroughAMigration` and `soDoesThatOfOneWhoseAnswerWasKept` were expected failures. The first now waits for a proof before it migrates, and `oneThatIsPreparedJustBeforeAMigrationKeepsTheOldType` is the expected failure for what is left. `oneThatIsPreparedBeforeTheSiteHearsOfAMigrationTakesTheNewType` has the tester's case, and `soDoesThatOfOneWhichPostgresqlHasParsed` the first fix.
+**Tests.** In `OutcomesTest`, `aPreparedStatementsParameterKeepsItsTypeThroughAMigration` and `theParameterOfAStatementWhoseAnswerWasKeptKeepsItsTypeThroughAMigration` were expected failures. The first now waits for a proof before it migrates, and `aStatementThatIsPreparedJustBeforeAMigrationKeepsTheOldType` is the expected failure for what is left. `aStatementThatIsPreparedBeforeTheSiteHearsOfAMigrationTakesTheNewType` has the tester's case, and `theParameterOfAStatementThatPostgresqlHasParsedKeepsItsTypeThroughAMigration` the first fix.

@@ -14,4 +14,4 @@ committed in between. They are now counted on both sides, and any difference mak
 
 **Cost.** Two probes of an index for each such table, four times in each full look.
 
-**Test.** `SteadyMigrationsTest.norWhileARowIsInAPartitionThatNoLookSaw`.
+**Test.** `SteadyMigrationsTest.noSealFallsWhileARowIsInAPartitionThatNoLookSaw`.

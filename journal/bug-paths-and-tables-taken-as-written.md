@@ -14,4 +14,4 @@ to stand for the odd character.
 
 **Cost.** A node whose file has such a line no longer starts until it is mended. A misspelt table is still no error, since it may come later.
 
-**Tests.** `NodeSettingsTest.soIsAPathOrATableThatWouldBeTakenAsWritten`, `aCacheTakesAnOddNameInQuotes` and two rows of `aFileThatWouldMeanSomethingElseIsAnError`. All failed before.
+**Tests.** `NodeSettingsTest.aPathOrATableThatWouldBeTakenAsWrittenIsAnError`, `aCacheTakesAnOddNameInQuotes` and two rows of `aFileThatWouldMeanSomethingElseIsAnError`. All failed before.

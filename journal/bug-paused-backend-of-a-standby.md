@@ -12,4 +12,4 @@ A tester of this fix found that a `statement_timeout` of 3.5 s then took 6.8 s, 
 
 **Cost.** On each cache a healthy report of 10 s goes home once, and one of a minute three times, after 3, 13 and 53 s.
 
-**Test.** `StandbyTest.soDoesOneThatIsPausedInANewQuery`, which was an expected failure, and `PacesTest`.
+**Test.** `StandbyTest.aBackendThatIsPausedInANewQueryCostsATrip`, which was an expected failure, and `PacesTest`.

@@ -12,4 +12,4 @@
 
 **Still open** for a check that is inserted or deleted by hand, for partitions, and for other databases. A partition's bound changes under the same id by ordinary commands. Watching another database would take a connection to it for each look.
 
-**Test.** `AlteredBuiltInsTest.soIsACheck` was the expected failure. `soIsAPartitionsBound` is the one for what is left.
+**Test.** `AlteredBuiltInsTest.anEditedCheckIsObeyedByANewSessionsWrite` was the expected failure. `anEditedBoundOfAPartitionIsObeyedByANewSessionsWrite` is the one for what is left.

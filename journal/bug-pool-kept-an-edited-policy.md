@@ -17,4 +17,4 @@
 
 **Still open.** A check is written alone by `VALIDATE CONSTRAINT` and `ATTACH PARTITION` too, which are too common to cost the pool its connections. Inheritance, partition keys and other databases are not watched. A site can keep an answer that an open session got in the 0.4 s before the next look.
 
-**Tests.** In `AlteredBuiltInsTest`, `soItIsByANewSessionsReadThatIsPassedThrough` and `soIsATriggerByANewSessionsWrite` failed before. A check was [mended later](bug-pool-kept-an-edited-check.md).
+**Tests.** In `AlteredBuiltInsTest`, `anEditedPolicyIsObeyedByANewSessionsReadThatIsPassedThrough` and `anEditedTriggerIsObeyedByANewSessionsWrite` failed before. A check was [mended later](bug-pool-kept-an-edited-check.md).

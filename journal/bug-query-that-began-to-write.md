@@ -28,4 +28,4 @@ pay nothing. While home's role cannot connect, a query also takes a second trip 
 
 **What is left.** An effect that no rollback undoes, such as `nextval` or a call through `dblink`, is not held back if the query has only just been given it.
 
-**Tests.** In `OutcomesTest`: `aViewThatHasBegunToWriteUnknownToTheSiteMayHaveCommitted`, `aViewThatBeginsToWriteWhileItsQueryWaitsCommitsNothingUnannounced` and `itCommitsOnceItsSiteHasHeard`.
+**Tests.** In `OutcomesTest`: `aViewThatHasBegunToWriteUnknownToTheSiteMayHaveCommitted`, `aViewThatBeginsToWriteWhileItsQueryWaitsCommitsNothingUnannounced` and `aViewThatBeginsToWriteCommitsOnceItsSiteHasHeard`.

@@ -12,4 +12,4 @@
 
 **Cost.** If home dies just after 3.5 s, a queued write gets its error up to 2.8 s later than before, which is within 5 s of the failure. The answer to a ping has a new list.
 
-**Tests.** `TunnelTest.aStreamInAMovingQueueOutlastsAShortStallOfHomes` failed before. A stall that covers all of 3.5 to 4.6 s looks like a death until the error is due, so `soItDoesOneThatCoversTheLastSecondBeforeItsErrorIsDue` is expected to fail. The pause of the first run, from 3.2 to 4.7 s, is such a one, and still fails 20 of the 40.
+**Tests.** `TunnelTest.aStreamInAMovingQueueOutlastsAShortStallOfHomes` failed before. A stall that covers all of 3.5 to 4.6 s looks like a death until the error is due, so `aQueuedStreamOutlastsAStallThatCoversTheLastSecondBeforeItsErrorIsDue` is expected to fail. The pause of the first run, from 3.2 to 4.7 s, is such a one, and still fails 20 of the 40.

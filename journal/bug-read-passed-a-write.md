@@ -13,4 +13,4 @@
 
 **Fix.** [No read passes a write](no-read-passes-a-write.md), nor any other reply from home. That entry has the cost. Home now also gives a token with a count or a `LOCK` in an open transaction.
 
-**Tests.** `CollisionsTest.soIsAllThatWasCommittedBeforeAnyOtherReply` and `aWriteIsFoundWhereAnotherHasJustMovedItsRow`. The old random test of imprints applied the writes to the very rows that it had read, and so shared the mistake.
+**Tests.** `CollisionsTest.allThatWasCommittedBeforeAnyOtherReplyIsSeen` and `aWriteIsFoundWhereAnotherHasJustMovedItsRow`. The old random test of imprints applied the writes to the very rows that it had read, and so shared the mistake.

@@ -15,4 +15,4 @@ A restart used to write that mark again, and now leaves it alone.
 Only tokens that name their history would tell, and clients compare tokens as numbers. If the survivor's own clock was ahead too and has been put right, the time that has passed is unknown, and the hour has to cover it.
 A copy of the folder that does not keep its files' times is in the same case. [`restore` now does the same](bug-restore-after-fast-clocks.md).
 
-**Tests.** In `ClusterIdentityTest`, `aRebuildLosesTheTokensOfClocksThatWereAhead` and `aRestartKeepsTheTimeOfTheLastEntry` failed before. `soItDoesIfTheyWentAheadAfterTheSurvivorsLastEntry` is expected to fail.
+**Tests.** In `ClusterIdentityTest`, `aRebuildLosesTheTokensOfClocksThatWereAhead` and `aRestartKeepsTheTimeOfTheLastEntry` failed before. `aRebuildLosesTheTokensOfClocksThatWentAheadAfterTheSurvivorsLastEntry` is expected to fail.

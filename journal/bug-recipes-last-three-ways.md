@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | Rails's `load_async` read without the token. | It runs on a thread of the pool's executor. | The query takes its request's carrier there. | The path `/async` in `rails_test.rb` |
-| A Spring task that wrote the response itself set no cookie. | No later dispatch ran the filter. | The cookie is set by whichever thread writes, redirects or completes. | `SpringRecipeTest.soDoesATaskThatWritesTheResponseItself` |
+| A Spring task that wrote the response itself set no cookie. | No later dispatch ran the filter. | The cookie is set by whichever thread writes, redirects or completes. | `SpringRecipeTest.aTaskThatWritesTheResponseItselfHasTheTokenAndSavesIt` |
 | Prisma's `pool.token` left out a direct writer's position until a query had run. | Only a cache can turn a position into a timestamp. | `raiseToken` asks one at once, and the recipe awaits it. | `token-pool.test.js`, in the place of an expected failure that had no database |
 
 We have only Rails 6.1, which has no `load_async`. The hook follows the source of `ActiveRecord::FutureResult`, and the test has a stand-in with the same two methods.
@@ -16,7 +16,7 @@ We did not let `pool.token` give the position itself. The whole pool shares it, 
 
 ## PgBouncer in transaction mode
 
-This is still open, and `FrameworksTest.soItDoesBehindPgBouncerInTransactionMode` is expected to fail. Two fixes were thought through and not built.
+This is still open, and `FrameworksTest.aRecipeCarriesATokenBehindPgBouncerInTransactionMode` is expected to fail. Two fixes were thought through and not built.
 
 - A comment with the token on each statement gives every statement a new text, which defeats the drivers' prepared statements. Nor would the recipe learn its new token, since a server connection reports that only when it changes.
 - If a cache shared each token that is handed in among the role's connections, one forged cookie would stop everybody's reads.

@@ -10,4 +10,4 @@
 
 **Cost.** Every login is tried once more. A session that logs in before home has seen the routine is still like one that is older than it.
 
-**Test.** `ResetNameTest.soDoesOneWhoseRoleHadLoggedInBeforeTheRoutineWasMade` failed before.
+**Test.** `ResetNameTest.aWriteStoresItsLoginsNameThoughItsRoleHadLoggedInBeforeTheRoutineWasMade` failed before.

@@ -11,4 +11,4 @@
 
 **Cost.** Each seal scans about 180 more catalog rows. We did not time it.
 
-**Test.** `LooseNamesTest.norOneThatOnlyASuperuserCanMake`.
+**Test.** `LooseNamesTest.noAnswerOutlivesAChangeThatOnlyASuperuserCanMake`.

@@ -11,6 +11,6 @@ An older release ignores the file. For a backup without it, the lead counts only
 
 **Cost.** After such a restore, timestamps begin an hour further ahead.
 
-**What has no fix.** If a clock went ahead only after the backup, the backup is the same as if none had. `ClusterIdentityTest.soItDoesIfTheyWentAheadAfterTheSurvivorsLastEntry` shows that for the rule that both commands share.
+**What has no fix.** If a clock went ahead only after the backup, the backup is the same as if none had. `ClusterIdentityTest.aRebuildLosesTheTokensOfClocksThatWentAheadAfterTheSurvivorsLastEntry` shows that for the rule that both commands share.
 
-**Test.** Both cases of `ClusterIdentityTest.soDoesARestore` failed before.
+**Test.** Both cases of `ClusterIdentityTest.aRestoreLosesTheTokensOfClocksThatWereAhead` failed before.

@@ -10,4 +10,4 @@
 
 **Cost.** An order that is given during a restore is in force at once, but is noted in PostgreSQL only afterwards.
 
-**Test.** `HousekeepingTest.soItMayTheOneThatSaysWhatIsTakenOut` got that error before.
+**Test.** `HousekeepingTest.aRestoreMayMakeThePublicationThatSaysWhatIsTakenOut` got that error before.

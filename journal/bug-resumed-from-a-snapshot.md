@@ -35,13 +35,13 @@ The ids now take in the clock. `TransactionTest.twoRunsFromOneSnapshotOfMemorySh
 **Cost.** A probe is up to 9 bytes longer, and the protocol has a new version. A pause of over 5 s ends a lone built-in database's open transactions. A wall clock that is set forward so far restarts the mirror's stream and its copies.
 A slot that someone advances by hand empties the caches.
 
-**Tests.** `LogDeliveryTest.soDoesOneThatHasOvertakenTheCacheByThen`, which was an expected failure, and `ifItHasTheOnlyCopyItSaysSoAndAnswersNoMore`. `ServingCachesTest.itAlsoEndsBeforeTheyLeapWithBothClocks`, and
-`ServerFaultsTest.soDoesARunningHomeWhoseSlotHasGoneOnWithoutIt` on a real PostgreSQL. Each failed without its part. A false alarm would stop the database, so we made the alarm throw, and 360 seeds of the simulator raised none.
+**Tests.** `LogDeliveryTest.aResumedHomeThatHasOvertakenTheCacheStillLearnsItFromThatCache`, which was an expected failure, and `aResumedHomeThatHasTheOnlyCopySaysSoAndAnswersNoMore`. `ServingCachesTest.anEpochEndsBeforeItsTimestampsLeapWithBothClocks`, and
+`ServerFaultsTest.aRunningHomeWhoseSlotHasGoneOnWithoutItStartsANewHistory` on a real PostgreSQL. Each failed without its part. A false alarm would stop the database, so we made the alarm throw, and 360 seeds of the simulator raised none.
 
 ## What is left
 
 Receipts live in the memory of both ends. They miss a resume if home's clock stays at the snapshot's until it has overtaken a cache, and no cache that kept running is the first of its site to probe it in that tenure.
-`LogDeliveryTest.itLearnsItEvenIfItsTenureHasEndedMeanwhile` is expected to fail. The marks above would close it. The ids of epochs also rest on the guest's kernel reseeding its random numbers after a resume.
+`LogDeliveryTest.aResumedHomeLearnsItEvenIfItsTenureHasEndedMeanwhile` is expected to fail. The marks above would close it. The ids of epochs also rest on the guest's kernel reseeding its random numbers after a resume.
 
 ## What has no fix
 

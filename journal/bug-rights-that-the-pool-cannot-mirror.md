@@ -26,7 +26,7 @@ and an owner who takes it as a role gains nothing that was not the owner's own.
 A tester of sessions showed that this includes logins that never take a role: a member of `pg_monitor`, a superuser, or any login if the owner of a `SECURITY DEFINER` routine lacks the schema. With 24 sessions on a pool of 6, 237 calls
 took 237 backends, against 2,759 on 6. With 150 sessions on 50, it was 3,097 calls against 5,400. We keep that cost, since leaving those roles out would let them run such a routine again.
 
-The tests are `aRoleRunsNoRoutineThatDeclaresATypeWhichItMayNotUse`, `aRoutineThatNoSuchRoleCanRunCostsNoBackend` and `norDoesAnyRoutineOfAnOwnerWhoHasNoOtherRole`.
+The tests are `aRoleRunsNoRoutineThatDeclaresATypeWhichItMayNotUse`, `aRoutineThatNoSuchRoleCanRunCostsNoBackend` and `aRoutineOfAnOwnerWhoHasNoOtherRoleCostsNoBackend`.
 
 ## A role that may not call `current_setting`
 

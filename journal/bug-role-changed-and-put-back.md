@@ -33,4 +33,4 @@ superuser's, or on PostgreSQL 15 for that of a role which inherits. Any other wi
 **Cost.** With 20,000 roles, that tester's read after a write took 90 ms, against 40 before, and 260 ms after a temporary table. With 2,000 roles and 1,000 tables with policies the latter was 94 ms, against 38.
 A new password, or a membership that is taken from a role which still exists, now ends all kept answers. Each heartbeat looks up every role's name in its process's cache.
 
-**Tests.** `SteadyMigrationsTest.norWhileARoleWasOtherwise` and `aTableWhosePoliciesCannotBeWatchedIsPassedThrough`, and three more changes in `CatalogChangesTest`.
+**Tests.** `SteadyMigrationsTest.noSealFallsWhileARoleWasOtherwiseThanAnyLookSaw` and `aTableWhosePoliciesCannotBeWatchedIsPassedThrough`, and three more changes in `CatalogChangesTest`.

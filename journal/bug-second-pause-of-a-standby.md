@@ -1,6 +1,6 @@
 # Each pause of a standby made the next read wait four times as long
 
-**Found by** restoring a test. `StandbyTest.soDoesOneThatIsPausedInANewQuery` once paused a backend up to 20 times. The change that gave new queries a deadline also ended it after the first pause, and a reviewer objected. With its loop back, it failed within 10 s.
+**Found by** restoring a test. `StandbyTest.aBackendThatIsPausedInANewQueryCostsATrip` once paused a backend up to 20 times. The change that gave new queries a deadline also ended it after the first pause, and a reviewer objected. With its loop back, it failed within 10 s.
 
 **How it showed.** The first paused read went home after 3 s. A later one, with another literal, had no answer after 5 s. By the code it would have waited 13 s, the next 53 s, and so on without a bound.
 

@@ -10,4 +10,4 @@
 
 **Cost.** A client that stops reading keeps its response in the node for longer, up to six hours for the largest. The bound on all connections' memory still closes it when room is short.
 
-**Tests.** `HttpPortTest.aSteadyUploadMayTakeManyMinutes`, `butATrickleMayNot` and `aDownloadHasTimeInProportionToItsSize`.
+**Tests.** `HttpPortTest.aSteadyUploadMayTakeManyMinutes`, `aTricklingUploadMayNotTakeManyMinutes` and `aDownloadHasTimeInProportionToItsSize`.

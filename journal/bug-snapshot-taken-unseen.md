@@ -14,4 +14,4 @@ A tester of the core found the opposite mistake: a `SET TRANSACTION` that Postgr
 
 **Cost.** That query, in those cases only. A session that has been handed any token gets `40001` in a transaction that imports a snapshot. A tester of the fix showed that this fails a parallel `pg_dump` that has a token, however old, which [a later fix](bug-parallel-dump-with-a-token.md) mended.
 
-**Tests.** In `PassedTokensTest`: `aSnapshotThatItsWordsDoNotShowFailsALaterTokenToo`, `soDoesOneThatWasImported` and `aLaterTokenFailsNothingAtALowerLevelThanTheDefault`.
+**Tests.** In `PassedTokensTest`: `aSnapshotThatItsWordsDoNotShowFailsALaterTokenToo`, `anImportedSnapshotFailsALaterToken` and `aLaterTokenFailsNothingAtALowerLevelThanTheDefault`.

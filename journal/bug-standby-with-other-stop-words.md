@@ -14,4 +14,4 @@ Every database now has a configuration that is not proved, and it is usually the
 
 **What is left.** Files are compared once a minute, and a server process keeps a dictionary that it has loaded. So an edit under running servers shows late, as it does among PostgreSQL's own sessions. That was [mended later](bug-stop-words-edited-under-a-server.md).
 
-**Tests.** The expected failure is now a case of `LikenessTest.anEditedDictionaryIsNoticed`, which runs the manual's SQL. `StandbyTest.soDoesOneByPostgresqlsOwnFilesUnlessTheyAreCompared` has the default. Two tests of the sample went with it. Their synonyms run on no standby, which `aSearchByAFileOfTheUsersGoesHome` shows.
+**Tests.** The expected failure is now a case of `LikenessTest.anEditedDictionaryIsNoticed`, which runs the manual's SQL. `StandbyTest.aSearchByPostgresqlsOwnFilesGoesHomeUnlessTheyAreCompared` has the default. Two tests of the sample went with it. Their synonyms run on no standby, which `aSearchByAFileOfTheUsersGoesHome` shows.

@@ -10,4 +10,4 @@
 
 **Cost.** A pipeline that is cut after such a statement loses its session even if it had left nothing.
 
-**Tests.** In `OutcomesTest`: `aLossEndsASessionWhoseStateWasConfirmedInTheSameGroup`, and `butASettingThatTheSiteHasConfirmedIsKept`, which passed before too.
+**Tests.** In `OutcomesTest`: `aLossEndsASessionWhoseStateWasConfirmedInTheSameGroup`, and `aSettingThatTheSiteHasConfirmedIsKeptThroughALoss`, which passed before too.

@@ -16,4 +16,4 @@ The first version asked when the site's notice came, at 3.5 s. It passed, but le
 
 **What is left.** A process that is stopped in the middle of a statement looks like a slow one. So does any if no login can be had, as when all of PostgreSQL is stopped and its kernel is not. Giving up then would end long statements whenever PostgreSQL is overloaded.
 
-**Tests.** In `AbandonedWritesTest`, `aWriteThatAStoppedServerProcessCannotStartGetsAnError` was an expected failure, and `butASlowOneIsWaitedFor` guards the fix. `soDoesOneWhoseRoleCannotLogIn` is expected to fail.
+**Tests.** In `AbandonedWritesTest`, `aWriteThatAStoppedServerProcessCannotStartGetsAnError` was an expected failure, and `aSlowWriteIsWaitedFor` guards the fix. `aStoppedBackendsWriteGetsAnErrorThoughItsRoleCannotLogIn` is expected to fail.

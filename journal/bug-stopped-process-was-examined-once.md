@@ -12,4 +12,4 @@
 
 **What is left, and why.** A process that is stopped in the middle of a statement shows the same row in `pg_stat_activity`, the same locks and the same socket as one that computes or sleeps. The only things that a role can ask of the process itself are to cancel and to end. So home must either wait for both or end both, and ending both would forbid long statements. The same holds when all of PostgreSQL is stopped, which looks like an overload. In a transaction, locks say nothing, so a role that cannot log in still waits there, unless it later can.
 
-**Tests.** In `AbandonedWritesTest`, `soDoesOneWhileOpenTransactionsFillThePool` and `soDoesOneWhoseRoleCannotLogIn` were expected failures. `andSoInATransaction` and `soDoesOneWhoseProcessIsStoppedAfterItHasStarted` are. A stall of home's own can end their session and so hide the bug, which is why each expected failure there has ten tries. The new try after a failure and the timing have no test of their own.
+**Tests.** In `AbandonedWritesTest`, `aStoppedBackendsWriteGetsAnErrorWhileOpenTransactionsFillThePool` and `aStoppedBackendsWriteGetsAnErrorThoughItsRoleCannotLogIn` were expected failures. `aStoppedBackendsWriteInATransactionGetsAnErrorThoughItsRoleCannotLogIn` and `aWriteWhoseProcessIsStoppedAfterItHasStartedGetsAnError` are. A stall of home's own can end their session and so hide the bug, which is why each expected failure there has ten tries. The new try after a failure and the timing have no test of their own.

@@ -12,4 +12,4 @@
 
 **Still open.** The client waits while every connection is in use. A login beyond the pool would let any slow transaction take home past `--pool-size`. We did not try that.
 
-**Tests.** In `AbandonedWritesTest`, `soDoesOneThatEndsWithAFlush` and `soDoesOneWhileIdleConnectionsFillThePool` failed before. `soDoesOneWhileOpenTransactionsFillThePool` is expected to fail.
+**Tests.** In `AbandonedWritesTest`, `aWriteThatEndsWithAFlushGetsAnErrorIfItsProcessIsStopped` and `aStoppedBackendsWriteGetsAnErrorWhileIdleConnectionsFillThePool` failed before. `aStoppedBackendsWriteGetsAnErrorWhileOpenTransactionsFillThePool` is expected to fail.

@@ -12,4 +12,4 @@ to show that its catalog was fresh.
 
 **Cost.** `SELECT 1 + 1` waits for the log as a read does, and a site that is cut off no longer answers it.
 
-**Test.** `LooseNamesTest.norAQueryOfNoTableWhileTheLogIsStalled`.
+**Test.** `LooseNamesTest.noAnswerToAQueryOfNoTableOutlivesAChangeWhileTheLogIsStalled`.

@@ -14,6 +14,6 @@ can use up a brief try of 5 ms. These tests asserted the source of a single read
 **A wrong guess.** The cheap call cannot lose its try, since a run is timed only from 20,000 rows' worth of work, and it does a few thousand at most. The costly one needs more than 32 MB, so it leaves however fast the machine is.
 We stopped the cache for 20 ms in every 22, and all of 100 cheap calls stayed and all of 100 costly ones left. So the one read had left for another reason, such as a late log, which the rounds allow for.
 
-`KeptAnswersTest.itStaysInTheSiteRightAfterSuchAWrite` has the same rounds, for a read that must itself wait for the log.
+`KeptAnswersTest.anAnswerStaysInTheSiteRightAfterAWriteToAnotherTable` has the same rounds, for a read that must itself wait for the log.
 
 Our first rewrite let one good try pass, which a reviewer judged weaker than before. Every answer is still compared on every try. We reasoned about these causes, and did not make the old tests fail.

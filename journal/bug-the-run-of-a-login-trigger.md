@@ -24,4 +24,4 @@ cancelling after all of its own checks and before the trigger runs. An error aft
 
 A database with no login trigger pays nothing: 94 before and 92 after, to log in and read.
 
-**Tests.** In `LoginStateTest`: `aQueryOverHttpHasTheTenantThatItsTokenCovers`, `itReadsWhatItsLoginTriggerHasWritten`, `aResetUndoesWhatALoginTriggerHasSet` and `aLoginTriggerThatBeginsToRefuseEndsNoSession`. All failed before.
+**Tests.** In `LoginStateTest`: `aQueryOverHttpHasTheTenantThatItsTokenCovers`, `aSessionReadsWhatItsLoginTriggerHasWritten`, `aResetUndoesWhatALoginTriggerHasSet` and `aLoginTriggerThatBeginsToRefuseEndsNoSession`. All failed before.

@@ -14,4 +14,4 @@ A batch of the extended protocol gets the session's own value back after its fir
 
 **Still open.** Reads, simple queries of several statements, batches with a `BEGIN`, long statements, other databases and statements that could see the setting keep the whole timeout.
 
-**Tests.** In `CarriedStateTest`, `aWritesTimeoutCountsItsWaitForTheConnection` failed before, `itsNextStatementHasTheWholeTimeout` guards the fix, and `soDoesThatOfTheFirstWriteOfABatch` is expected to fail.
+**Tests.** In `CarriedStateTest`, `aWritesTimeoutCountsItsWaitForTheConnection` failed before, `theStatementAfterAQueuedWriteHasTheWholeTimeout` guards the fix, and `theTimeoutOfABatchsFirstWriteCountsItsWaitForTheConnection` is expected to fail.

@@ -14,5 +14,5 @@ We weighed two other ways, and built neither. Counting on in the site would need
 
 **Cost.** Three more statements in the hand-over's one message, only for sessions with the limit. We have not measured it.
 
-**Tests.** `OutcomesTest.itsTimeInTheSiteCountsTowardsItsTimeout` failed in its three forms before the fix, and `butTheTimeoutStaysAsItWasSet` guards the rest. The tester's script now agrees with PostgreSQL 18 on this, and so did ten
+**Tests.** `OutcomesTest.aTransactionsTimeInTheSiteCountsTowardsItsTimeout` failed in its three forms before the fix, and `aTransactionsTimeoutStaysAsItWasSet` guards the rest. The tester's script now agrees with PostgreSQL 18 on this, and so did ten
 more with chains, savepoints, errors and changes of the limit.

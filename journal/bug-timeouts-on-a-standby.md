@@ -12,4 +12,4 @@
 
 **What is left.** In a transaction that began in the same message, `transaction_timeout` counts each query alone until that message is answered.
 
-**Tests.** In `StandbyTest`, `aTimeoutThatIsSetInTheSameMessageHolds`, `eachStatementOfAMessageHasTheWholeTimeout` and `aTransactionsTimeoutEndsALoneQueryThere` failed before. `itCountsAllQueriesOfTheMessageThatBeginsIt` is expected to fail.
+**Tests.** In `StandbyTest`, `aTimeoutThatIsSetInTheSameMessageHolds`, `eachStatementOfAMessageHasTheWholeTimeout` and `aTransactionsTimeoutEndsALoneQueryThere` failed before. `aTransactionsTimeoutCountsAllQueriesOfTheMessageThatBeginsIt` is expected to fail.

@@ -17,4 +17,4 @@ not null as its described type, so a silent change of meaning fails the run.
 
 **Cost.** One error for each described statement after a change of a parameter's type, where the text might have been right.
 
-**Test.** `OldSchemaTest.norIsATextThatItMayHaveFittedToThatType`.
+**Test.** `OldSchemaTest.aTextThatWasFittedToOneTypeIsNeverTakenForAnother`.

@@ -14,4 +14,4 @@ With the extension itself, the standby then answered all 120 reads of the tester
 
 **Still open** once a table has such a column. That costs only time.
 
-**Tests.** `CatalogGraphTest.aQueryThatCannotReachItDoes` was an expected failure. `butItRunsOnNoStandby` and `aColumnOfItsTypeReachesIt` guard the other side, and `butKeepsNoOtherQueryOffTheStandby` is expected to fail.
+**Tests.** `CatalogGraphTest.aQueryThatCannotReachItDoes` was an expected failure. `theCastOfATopologyRunsOnNoStandby` and `aColumnOfItsTypeReachesIt` guard the other side, and `aColumnOfATopologyKeepsNoOtherQueryOffTheStandby` is expected to fail.

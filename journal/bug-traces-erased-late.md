@@ -17,4 +17,4 @@
 
 **Cost.** For some seconds after a migration that drops something, a harmless change of the catalog is taken for a doubtful one after each move of the slot, for about one second longer than before. A table that has lost a policy or a partition loses its kept results once more. We did not time the extra scan, which runs only when the catalog has changed or the horizon has moved.
 
-**Test.** `CatalogGraphTest.aTraceThatIsErasedLateHidesNoOther` and `ServerSettingsTest.soIsOneWhoseTraceTakesThePlaceOfAnOlderOne` fail every time without the fix. Two tests on a cluster demand that another session's temporary function fails nothing. That never held just after a move of the slot, so they now have eight tries. `CatalogGraphTest` still demands it at the first try, with a slot that it moves itself.
+**Test.** `CatalogGraphTest.aTraceThatIsErasedLateHidesNoOther` and `ServerSettingsTest.aPolicyWhoseTraceTakesThePlaceOfAnOlderOneIsNoticed` fail every time without the fix. Two tests on a cluster demand that another session's temporary function fails nothing. That never held just after a move of the slot, so they now have eight tries. `CatalogGraphTest` still demands it at the first try, with a slot that it moves itself.

@@ -15,4 +15,4 @@ pipeline of megabytes in one turn. Sending every such batch home was too wide: a
 
 **Cost.** The reads in front of such an error go home, so their message fails a round trip later.
 
-**Test.** `OldSchemaTest.soDoesOneInWhichOnlyReadsCameBeforeThatError`.
+**Test.** `OldSchemaTest.aWholeTransactionGoesAgainIfOnlyReadsCameBeforeTheErrorThatSplitIt`.

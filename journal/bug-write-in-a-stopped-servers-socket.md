@@ -8,7 +8,7 @@
 
 **Fix.** A process that is still there 250 ms after home gave it up is terminated, over a login of its own role, as [a stalled gateway's](a-stalled-gateways-processes.md) are. The signal waits while the process is stopped, and ends it before it reads its socket. Terminating each one at once would take a login for every client that hangs up, though nearly all obey the cancel.
 
-A new tester broke the first version twice, with a synchronous standby. Home's role cannot see what another role's process waits for, so it never sent the signal. And where it did, the process could have woken meanwhile and be flushing its commit, which then became visible without the standby. The terminating query now looks for itself, and with such a standby it ends only a process that waits for its client, a lock or a sleep. It is tried again at four times the age. `AbandonedWritesTest.norDoesItBesideASynchronousStandby` covers the first of those cases.
+A new tester broke the first version twice, with a synchronous standby. Home's role cannot see what another role's process waits for, so it never sent the signal. And where it did, the process could have woken meanwhile and be flushing its commit, which then became visible without the standby. The terminating query now looks for itself, and with such a standby it ends only a process that waits for its client, a lock or a sleep. It is tried again at four times the age. `AbandonedWritesTest.aWriteBesideASynchronousStandbyDoesNotStartWhenItsStoppedProcessWakes` covers the first of those cases.
 
 **Cost.** Each home node may briefly have one connection beyond its pool.
 

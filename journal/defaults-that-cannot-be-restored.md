@@ -44,4 +44,4 @@ Home finds out by making a connection and reading it, which the new sessions the
 
 ## Tests
 
-In `LoginDefaultsTest`: `anOpenSessionNeitherGainsNorLosesOne`, `itEndsIfNoConnectionIsLeftThatStartedAsItDid` and `itNeedsNoSuchConnectionIfItsRoleMaySetTheSetting`. In `LoginStateTest`: `aLaterLoginTriggerDoesNotReachIt`. All failed before.
+In `LoginDefaultsTest`: `anOpenSessionNeitherGainsNorLosesOne`, `aSessionEndsIfNoConnectionIsLeftThatStartedAsItDid` and `aSessionNeedsNoConnectionThatStartedAsItDidIfItsRoleMaySetTheSetting`. In `LoginStateTest`: `aLaterLoginTriggerDoesNotReachIt`. All failed before.

@@ -37,4 +37,4 @@ The trigger also runs for home's tries, as it always did. Tidemark's own setting
 
 ## Tests
 
-In `LoginStateTest`: `whatItSetsUnseenIsAsOfTheLogin`, which was a known bug, `soItIsInADatabaseThatHomeMayNotLookInto`, `allThatItLeavesIsFromOneRunAndGoesWithTheSession` and `aSessionFromBeforeSuchATriggerEndsRatherThanRunIt`. All failed before.
+In `LoginStateTest`: `whatItSetsUnseenIsAsOfTheLogin`, which was a known bug, `whatATriggerSetsUnseenIsAsOfTheLoginInADatabaseThatHomeMayNotLookInto`, `allThatItLeavesIsFromOneRunAndGoesWithTheSession` and `aSessionFromBeforeSuchATriggerEndsRatherThanRunIt`. All failed before.

@@ -70,4 +70,4 @@ The pool tells the mirror which connections named `pg_restore` are idle, so that
 
 ## Tests
 
-`CatalogGraphTest.allUnreadCodeMayKeepStateUnlessItIsVouchedFor` has the forms. In `CarriedStateTest`, `aSessionThatHasRunUnreadCodeKeepsItsConnectionOrEnds` takes the place of the expected failure, and `butItsPassingCodeLosesNothingInSilence` covers migrations.
+`CatalogGraphTest.allUnreadCodeMayKeepStateUnlessItIsVouchedFor` has the forms. In `CarriedStateTest`, `aSessionThatHasRunUnreadCodeKeepsItsConnectionOrEnds` takes the place of the expected failure, and `aSessionsPassingCodeLosesNothingInSilence` covers migrations.

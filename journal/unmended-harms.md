@@ -36,7 +36,7 @@ The test is `HarmTest.aTableMayBecomeUnloggedOverADirectConnection`.
 Only advancing is quicker, and it skips every table's changes alike. These times are of the SQL functions, on WAL in memory. They give over two million rows a second, so the 500,000 that outran a live stream on a
 full machine are not PostgreSQL's limit everywhere. We have not explained that gap, and it is the next thing to measure.
 
-The test is `LaggingMigrationsTest.norDoTheRowsOfAnUnpublishedTable`.
+The test is `LaggingMigrationsTest.theRowsOfAnUnpublishedTableCostTheStreamNothing`.
 
 ## Two live replicas of the built-in database
 
@@ -48,4 +48,4 @@ elapsed time has lost nothing against a peer that has not leapt cannot have been
 The test is `ReplicationTest.withOneReplicaDownAnothersClockMayBeSetForward`.
 
 **A copy that stalls.** We raised [Ratis's limit](bug-copy-starts-again.md) from 3 s to 30 s. Both tests of a replacement that we ran then timed out, one of them with no stall at all, which fits the leader
-saying nothing to a returning replica for that long. It was taken back. A real fix has the replica fetch the files itself and keep those that it has, which was not built. The test is `ReplicationTest.andGoesOnWhereItStopped`.
+saying nothing to a returning replica for that long. It was taken back. A real fix has the replica fetch the files itself and keep those that it has, which was not built. The test is `ReplicationTest.aCopyThatIsCutOffGoesOnWhereItStopped`.

@@ -306,7 +306,7 @@ class LogDeliveryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void soDoesOneThatHasOvertakenTheCacheByThen(boolean relayDies) {
+  void aResumedHomeThatHasOvertakenTheCacheStillLearnsItFromThatCache(boolean relayDies) {
     Scene scene = overtakenByAResumedHome();
     if (relayDies) {
       scene.relay().node.kill();
@@ -316,7 +316,7 @@ class LogDeliveryTest {
   }
 
   @Test
-  void ifItHasTheOnlyCopyItSaysSoAndAnswersNoMore() {
+  void aResumedHomeThatHasTheOnlyCopySaysSoAndAnswersNoMore() {
     Scene scene = overtakenByAResumedHome();
     List<String> witnesses = new ArrayList<>();
     scene.home.replicas.forEach(replica -> replica.server.watchForSetBack(witnesses::add));
@@ -327,7 +327,7 @@ class LogDeliveryTest {
   }
 
   @Test
-  void itLearnsItEvenIfItsTenureHasEndedMeanwhile() {
+  void aResumedHomeLearnsItEvenIfItsTenureHasEndedMeanwhile() {
     Scene scene = overtakenByAResumedHome();
     scene.home.failOver(100 * MILLIS);
     assertJoinsAgainOnceHealed(scene);

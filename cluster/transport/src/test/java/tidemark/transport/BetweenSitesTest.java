@@ -172,7 +172,7 @@ class BetweenSitesTest {
   }
 
   @Test
-  void andEachOfThemArrivesOnce() throws Exception {
+  void eachRequestThatFindsTheWindowFullArrivesOnce() throws Exception {
     connect(LinkConditions.of(2, 0));
     int count = 400;
     sendLargeRequests(count);

@@ -47,7 +47,7 @@ class ChangesByKeyTest {
   }
 
   @Test
-  void itFindsWhatTheChainsHaveWhileTheLogGrowsShrinksAndForgets() {
+  void theIndexFindsWhatTheChainsHaveWhileTheLogGrowsShrinksAndForgets() {
     int forgotten = 0;
     for (int step = 0; step < 3_000; step++) {
       write(random.nextInt(random.nextInt(100) == 0 ? 6_000 : 50));

@@ -39,7 +39,7 @@ class PropertiesTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void soDoesOneThatChangesTheResultOfAComposedQuery(long seed) {
+  void aWriteThatChangesTheResultOfAComposedQueryMatchesWhatThatRead(long seed) {
     writesMatchWhatWasRead(seed, RandomStatements::composedQuery, 600);
   }
 
@@ -164,7 +164,7 @@ class PropertiesTest {
   /** An {@code OFFSET} keeps the conditions around a subquery out of it. */
   @ParameterizedTest
   @MethodSource("seeds")
-  void norDoConditionsThatArePushedIntoSubqueries(long seed) {
+  void conditionsThatArePushedIntoSubqueriesChangeNoRows(long seed) {
     plansAgree(
         seed,
         RandomStatements::composedQuery,

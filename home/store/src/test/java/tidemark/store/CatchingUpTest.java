@@ -39,7 +39,7 @@ class CatchingUpTest {
   }
 
   @Test
-  void theyAreKeptWithinBoundsOfDiskAndHeap() {
+  void theSnapshotAndTheLogAreKeptWithinBoundsOfDiskAndHeap() {
     assertTrue(new LogGrowth(10_000, 3 * GB, GB, GB).isSnapshotDue(CATCHING_UP, 3 * GB));
     assertTrue(new LogGrowth(10_000, 9 * GB, 0, GB).isSnapshotDue(CATCHING_UP, 100 * GB));
     assertFalse(new LogGrowth(10_000, 9 * GB, 0, 20 * GB).isSnapshotDue(CATCHING_UP, 100 * GB));

@@ -455,13 +455,13 @@ class ClusterIdentityTest {
   }
 
   @KnownBug(failsWith = "a lost commit's token passes")
-  void soItDoesIfTheyWentAheadAfterTheSurvivorsLastEntry() throws IOException {
+  void aRebuildLosesTheTokensOfClocksThatWentAheadAfterTheSurvivorsLastEntry() throws IOException {
     assertRebuildLoses(startWithARow() + TimeUnit.DAYS.toMicros(1));
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void soDoesARestore(boolean isStillAhead) throws IOException {
+  void aRestoreLosesTheTokensOfClocksThatWereAhead(boolean isStillAhead) throws IOException {
     Duration age = Duration.ofDays(isStillAhead ? 0 : 3);
     long leadMicros = TimeUnit.DAYS.toMicros(isStillAhead ? 1 : 0);
     DiskDatabase.restore(

@@ -14,7 +14,7 @@ class RehearsalCueTest {
   }
 
   @Test
-  void itWaitsUntilItHasBeenInStepForAWhile() {
+  void aFollowerRehearsesOnlyOnceItHasBeenInStepForAWhile() {
     assertEquals(0, turnsIn(100, RehearsalCue.BUSY_COMMITS, false));
     assertEquals(0, turnsIn(RehearsalCue.SETTLED_PERIODS - 1, RehearsalCue.BUSY_COMMITS, true));
     assertEquals(1, turnsIn(1, RehearsalCue.BUSY_COMMITS, true));

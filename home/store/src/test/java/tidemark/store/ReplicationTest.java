@@ -217,7 +217,7 @@ class ReplicationTest {
   }
 
   @KnownBug(failsWith = "the copy began again")
-  void andGoesOnWhereItStopped() throws Exception {
+  void aCopyThatIsCutOffGoesOnWhereItStopped() throws Exception {
     String lost = cluster.follower();
     long label = fillWithout(lost);
     Path incoming = cutOffCopyTo(lost);

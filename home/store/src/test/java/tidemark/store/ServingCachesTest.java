@@ -80,7 +80,7 @@ class ServingCachesTest {
   }
 
   @Test
-  void itAlsoEndsBeforeTheyLeapWithBothClocks() {
+  void anEpochEndsBeforeItsTimestampsLeapWithBothClocks() {
     UUID first = db.database().history().epochs().current();
     long laterTs = db.wallMicros() + 1_000_000;
     db.leader.pauseFor(6 * Scheduler.SECONDS);

@@ -394,7 +394,7 @@ class TransactionsTest {
   }
 
   @Test
-  void norToOneThatIsStillOpen() {
+  void aNewSequenceOwesNothingToOneThatIsStillOpen() {
     db.write(
         part(
             id,

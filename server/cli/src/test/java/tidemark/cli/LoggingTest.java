@@ -26,7 +26,7 @@ class LoggingTest {
   }
 
   @Test
-  void asJsonItIsOneObjectWithTheWholeMessage() throws Exception {
+  void aJsonLineIsOneObjectWithTheWholeMessage() throws Exception {
     LoggerContext context = new LoggerContext();
     context.setMDCAdapter(new LogbackMDCAdapter());
     context.putProperty("TIDEMARK_LOG_FORMAT", "json");

@@ -156,7 +156,7 @@ class NodeSettingsTest {
           cache | exclude = "logs,cards"      | commas between tables
           cache | exclude = *_log             | commas between tables
           """)
-  void soIsAPathOrATableThatWouldBeTakenAsWritten(String role, String line, String explanation)
+  void aPathOrATableThatWouldBeTakenAsWrittenIsAnError(String role, String line, String explanation)
       throws IOException {
     Path file = Files.writeString(dir.resolve("node.conf"), line);
     Exception error =

@@ -77,7 +77,7 @@ class DressRehearsalTest {
   }
 
   @Test
-  void itsPortHangsUpOnAnyoneElse() throws IOException {
+  void theRehearsalsPortHangsUpOnAnyoneElse() throws IOException {
     try (DressRehearsal rehearsal = rehearse("player", true);
         Socket stranger = new Socket()) {
       stranger.connect(rehearsal.address());

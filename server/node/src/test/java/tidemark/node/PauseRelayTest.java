@@ -45,7 +45,7 @@ class PauseRelayTest {
   }
 
   @Test
-  void itDoesNotReturnWithANodeThatWasFrozenDuringTheResume() {
+  void aPauseDoesNotReturnWithANodeThatWasFrozenDuringTheResume() {
     formerLeader.pause();
     announce(30, Duration.ZERO);
     world.runFor(5 * SECONDS);

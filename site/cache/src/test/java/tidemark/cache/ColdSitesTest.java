@@ -97,7 +97,7 @@ class ColdSitesTest {
   }
 
   @KnownBug(failsWith = "reads that failed")
-  void soDoesOneWhoseRowsTakeLongerToComeThanAReadMayWait() {
+  void aSiteWhoseRowsTakeLongerToComeThanAReadMayWaitStillTakesMoreReadsThanHomeCould() {
     assertEquals(0, failedReadsAfter(1_000), "reads that failed");
   }
 

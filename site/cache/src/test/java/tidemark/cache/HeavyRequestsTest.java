@@ -44,7 +44,7 @@ class HeavyRequestsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"n + 0 <> ALL (%s)", "id = ANY (%s)"})
-  void norIsOneThatComputesItsList(String condition) {
+  void aBulkUpdateThatComputesItsListIsNotRepeatedOnEachPage(String condition) {
     Scene scene = held();
     long before = scene.fetchedRanges();
     String list = "string_to_array(repeat('7,', 100000) || '2', ',')::int[]";

@@ -110,7 +110,7 @@ class KeptResultsTest {
   }
 
   @Test
-  void soDoesOneThatBringsItsProofsTooLate() {
+  void aLinkThatBringsItsProofsTooLateGetsOnlyATrickleOfReads() {
     scene.world.links().setRoundTrip(Scene.SITE, 3 * Scheduler.SECONDS);
     scene.pass(10_000);
     assertOnlyATrickleIsSent();

@@ -55,7 +55,7 @@ class LaggingFollowerTest {
   }
 
   @Test
-  void itIsNotReadyWhileOnlyTheLogReachesIt() {
+  void aFollowerIsNotReadyWhileOnlyTheLogReachesIt() {
     Backend backend = followerBehindBy(0);
     world.runFor(2 * Scheduler.SECONDS);
     assertTrue(backend.isReady());
@@ -68,7 +68,7 @@ class LaggingFollowerTest {
   }
 
   @Test
-  void itsWritesAreNotTooOldToRun() {
+  void aLaggingFollowersWritesAreNotTooOldToRun() {
     Backend backend = followerBehindBy(LAG_NANOS);
     world.runFor(LAG_NANOS + 2 * Scheduler.SECONDS);
 

@@ -21,12 +21,12 @@ class NowTest {
   }
 
   @Test
-  void itIsNeverBeforeHomesOwnTime() {
+  void nowIsNeverBeforeHomesOwnTime() {
     assertFollowsHome();
   }
 
   @Test
-  void norAfterAPause() {
+  void nowIsNotBeforeHomesOwnTimeAfterAPause() {
     scene.process(0).pause();
     scene.pass(5_000);
     scene.process(0).resume();
@@ -34,7 +34,7 @@ class NowTest {
   }
 
   @Test
-  void norSoonAfterItsMachineWasFrozen() {
+  void nowIsNotBeforeHomesOwnTimeSoonAfterItsMachineWasFrozen() {
     freeze(scene.process(0), 5_000);
     scene.pass(1_000);
     assertFollowsHome();
@@ -69,7 +69,7 @@ class NowTest {
   }
 
   @Test
-  void itComesBackWithAClockThatWasAnHourAhead() {
+  void nowComesBackWithAClockThatWasAnHourAhead() {
     for (long stepMicros : new long[] {3_600_000_000L, -3_600_000_000L}) {
       scene.db.stepWallClock(stepMicros);
       scene.pass(2_000);

@@ -149,7 +149,7 @@ class ThinLinkTest {
   }
 
   @Test
-  void norDoesTheRushAfterAStall() {
+  void theRushAfterAStallCostsNoTable() {
     load("doc", 100, 2_000);
     scene.pass(60_000);
     run(10, this::writeHeavily);
@@ -195,7 +195,7 @@ class ThinLinkTest {
   }
 
   @Test
-  void soDoesOneThatComesInPages() {
+  void aLongReplyThatComesInPagesArrivesAndCrossesOnce() {
     Scene far = Scene.resultsOnly(1);
     far.write("CREATE TABLE doc (id int PRIMARY KEY, body text)");
     String body = text(1_500_000);

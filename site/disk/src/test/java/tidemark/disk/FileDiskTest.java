@@ -169,7 +169,7 @@ class FileDiskTest {
   }
 
   @Test
-  void soDoesAFileThatIsCutShortOrGone() throws IOException {
+  void aFileThatIsCutShortOrGoneGivesAllTheRowsOrNone() throws IOException {
     byte[] whole = Files.readAllBytes(file());
     for (int length = 0; length < whole.length; length += 1000) {
       Files.write(file(), Arrays.copyOf(whole, length));

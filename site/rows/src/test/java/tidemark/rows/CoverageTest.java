@@ -14,7 +14,7 @@ class CoverageTest {
   private final Random random = new Random(1);
 
   @Test
-  void itFollowsPagesAsTheyComeAndGo() {
+  void coverageFollowsPagesAsTheyComeAndGo() {
     for (int step = 0; step < 2_000; step++) {
       toggle(random.nextLong(50));
       for (long page = 0; page < 50; page++) {

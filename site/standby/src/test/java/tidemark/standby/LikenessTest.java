@@ -93,7 +93,7 @@ class LikenessTest {
   }
 
   @KnownBug(failsWith = "the edit went unseen")
-  void soItIsWithoutTheManualsFunction() throws Exception {
+  void anEditUnderARunningServerIsNoticedWithoutTheManualsFunction() throws Exception {
     execute("DROP SCHEMA tidemark_search CASCADE");
     try {
       assertTrue(noticesEditOf("danish.stop"), "the edit went unseen");

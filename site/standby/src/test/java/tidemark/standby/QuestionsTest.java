@@ -74,7 +74,7 @@ class QuestionsTest {
   }
 
   @Test
-  void butNoneThatHasNotCommitted() throws Exception {
+  void theWitnessSeesNoMigrationThatHasNotCommitted() throws Exception {
     begin();
     try (Link migration = open(primaryServer)) {
       for (String step : List.of("BEGIN; GRANT ALL ON public.plain TO PUBLIC", "ROLLBACK")) {

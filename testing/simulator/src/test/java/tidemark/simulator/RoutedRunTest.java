@@ -61,7 +61,7 @@ class RoutedRunTest {
   }
 
   @Test
-  void soIsOneThatRunsLateAfterAFailover() {
+  void aReadThatRunsLateAfterAFailoverIsAnsweredInTime() {
     assertTrue(RoutedRun.runWithTwoClusters(2816).getOrDefault("primaries started", 0L) > 0);
   }
 

@@ -68,7 +68,7 @@ class SimulationTest {
   }
 
   @KnownBug(failsWith = "is not ready")
-  void andWithoutSuchALeader() {
+  void sitesDoWithoutALeaderThatTheyCannotReach() {
     Simulation.runWithReplicaOutOfReach(1, /* leads= */ true);
   }
 

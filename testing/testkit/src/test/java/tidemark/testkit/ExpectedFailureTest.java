@@ -18,7 +18,7 @@ class ExpectedFailureTest {
   }
 
   @Test
-  void soItDoesAfterTheBugHasMissedATry() {
+  void aFailureForTheBugsReasonCountsAsSkippedAfterTheBugHasMissedATry() {
     assertEquals(List.of(PASSES, "skipped"), verdictsOn(PASSES, "a stale row"));
   }
 

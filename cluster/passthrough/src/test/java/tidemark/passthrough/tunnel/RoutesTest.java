@@ -53,7 +53,7 @@ class RoutesTest {
   }
 
   @Test
-  void oneThatOnlyTheOthersMissKeepsItsSessions() {
+  void aGatewayThatOnlyTheOthersMissKeepsItsSessions() {
     gateways.getLast().repeat(100 * MILLIS, () -> tunnels.getLast().onUnreachable(first));
     for (int i = 0; i < 10; i++) {
       assertEquals(ROUTES / 3, openAll());
@@ -62,7 +62,7 @@ class RoutesTest {
   }
 
   @Test
-  void oneThatReturnsGetsItsSessionsBackLittleByLittle() {
+  void aGatewayThatReturnsGetsItsSessionsBackLittleByLittle() {
     gateways.getFirst().kill();
     start("db-1");
 

@@ -203,7 +203,7 @@ class TunnelTest {
 
   @ParameterizedTest
   @ValueSource(longs = {6, 3_600})
-  void butNotBecauseItsClockIsSetForward(long seconds) {
+  void homeForsakesNoStreamBecauseItsClockIsSetForward(long seconds) {
     for (long stepNanos = 5 * SECONDS; stepNanos < 6 * SECONDS; stepNanos += 130 * MILLIS) {
       Rig rig = new Rig(stepNanos, Weather.CALM);
       rig.open(new byte[1]);
@@ -264,12 +264,12 @@ class TunnelTest {
 
   /** A home that had died would look the same until the error is due. */
   @KnownBug(failsWith = "lost in a stall")
-  void soItDoesOneThatCoversTheLastSecondBeforeItsErrorIsDue() {
+  void aQueuedStreamOutlastsAStallThatCoversTheLastSecondBeforeItsErrorIsDue() {
     assertOutlastsStall(3_400, 5_000);
   }
 
   @Test
-  void butItEndsWithinFiveSecondsOfALongOne() {
+  void aQueuedStreamEndsWithinFiveSecondsOfALongStall() {
     for (long startNanos = 1_300 * MILLIS; startNanos < 6 * SECONDS; startNanos += 70 * MILLIS) {
       Rig rig = new Rig(startNanos, Weather.CALM);
       End far = queueAndPause(rig, startNanos);

@@ -202,7 +202,7 @@ class SitePathTest {
   }
 
   @Test
-  void norDoesOneLateAnswerOnABusyLink() {
+  void oneLateAnswerSaysNothingOfABusyLink() {
     connect(LinkConditions.of(250, 1));
     run(2, 0.2, false);
     long lateNanos = 600 * Scheduler.MILLIS;
@@ -253,7 +253,7 @@ class SitePathTest {
   }
 
   @Test
-  void soIsOneThatLostThemJustBeforeItWasInAHurry() {
+  void aSiteThatLostPacketsJustBeforeItWasInAHurryIsSoonBackAtSpeed() {
     hostDelayNanos = 30 * Scheduler.MILLIS;
     connect(LinkConditions.of(250, 1).withBandwidth(24));
     run(2, 1, true);

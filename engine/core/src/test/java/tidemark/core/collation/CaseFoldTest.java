@@ -39,7 +39,7 @@ class CaseFoldTest {
   }
 
   @Test
-  void itTellsWordsOfCommonScriptsApart() {
+  void theFoldTellsWordsOfCommonScriptsApart() {
     assertEquals("é-иван-οδόσ-東京-ss", CaseFold.of("É-Иван-ΟΔΌΣ-東京-ß", 99));
     assertEquals("as", CaseFold.of("Aßb", 2));
   }

@@ -26,7 +26,7 @@ class RedactionTest {
   }
 
   @Test
-  void soDoesAZoneOrAWordWithEscapes() {
+  void aZoneOrAWordWithEscapesIsRedacted() {
     assertEquals(
         "SET TIME ZONE ?; SET a.b = ?",
         Redaction.shapeOf("SET TIME ZONE cet; SET a.b = U&\"ann\""));

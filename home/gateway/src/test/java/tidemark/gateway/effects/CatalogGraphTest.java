@@ -337,7 +337,7 @@ record CatalogGraphTest(Path programs) {
   }
 
   @Test
-  void butItRunsOnNoStandby() throws SQLException {
+  void theCastOfATopologyRunsOnNoStandby() throws SQLException {
     Portability portability =
         besideTopology(
             """
@@ -370,7 +370,7 @@ record CatalogGraphTest(Path programs) {
   }
 
   @KnownBug(failsWith = "uses geometry")
-  void butKeepsNoOtherQueryOffTheStandby() throws SQLException {
+  void aColumnOfATopologyKeepsNoOtherQueryOffTheStandby() throws SQLException {
     assertDoesNotThrow(besideTopology("CREATE TABLE plot (shape topogeometry)")::requireOfUse);
   }
 

@@ -21,7 +21,7 @@ class EscapedNamesTest {
           U&"a" UESCAPE | ``
           U&"" | ``
           """)
-  void itGivesTheNamesThatPostgresWouldAndSurvivesBadOnes(String sql, String names) {
+  void escapesGiveTheNamesThatPostgresWouldAndBadOnesDoNoHarm(String sql, String names) {
     assertEquals(names, String.join(" ", EscapedNames.in(Lexemes.of(sql, _ -> {}))));
   }
 }

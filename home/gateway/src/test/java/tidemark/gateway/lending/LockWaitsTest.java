@@ -72,7 +72,7 @@ class LockWaitsTest {
 
   @ParameterizedTest
   @CsvSource({"1500, 1", "2600, 7"})
-  void butNotForLongNorIfOnlyItsFirstWaiterIsASession(long millis, long pooled) {
+  void aHeldRowIsNotWaitedForLongNorIfOnlyItsFirstWaiterIsASession(long millis, long pooled) {
     watched.isPooled = pid -> pid == pooled;
     found =
         IntStream.of(1, 2, 3)

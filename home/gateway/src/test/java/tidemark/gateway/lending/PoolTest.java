@@ -206,7 +206,7 @@ class PoolTest {
 
   @ParameterizedTest
   @EnumSource(Note.Need.class)
-  void butNotToThoseWhoOnlyWaitForConnectionsToBeMade(Note.Need need) {
+  void aPinnedSessionDoesNotGiveWayToThoseWhoOnlyWaitForConnectionsToBeMade(Note.Need need) {
     pin(20);
     for (int i = 0; i < 10; i++) {
       pool.borrow(new Writer(100 + i, LOGIN, new byte[0], i < 8 ? Note.Need.WRITE : need));

@@ -26,7 +26,7 @@ class RebuffsTest {
   }
 
   @Test
-  void oneThatWasNeverAwayIsNotSpared() {
+  void aServerThatWasNeverAwayIsNotSpared() {
     rebuffs.onPrimaryAnswered();
     assertFalse(rebuffs.isEasing(7));
   }

@@ -28,7 +28,7 @@ class ExternalLoginsTest {
   }
 
   @Test
-  void oneThatHasKnownTheRolesTokensWaitsForNone() {
+  void aHomeThatHasKnownTheRolesTokensWaitsForNone() {
     logins.onAccepted(with("old"), true);
     logins.onExpired(with("old"), SECONDS);
     assertFalse(logins.expectsToken(with("old"), SECONDS));

@@ -58,14 +58,14 @@ class VigilTest {
   }
 
   @Test
-  void soIsOneThatHasWaitedForTheExaminationOfOthers() {
+  void aStatementThatHasWaitedForTheExaminationOfOthersIsGivenUpInTime() {
     findings.addAll(List.of(Finding.ASK_AGAIN, Finding.ASK_AGAIN, Finding.UNREAD));
     assertTrue(comesWithin(DUE_NANOS, () -> vigil.findsItStopped(true)));
   }
 
   @ParameterizedTest
   @EnumSource(names = {"MAY_BE_RUNNING", "UNKNOWN"})
-  void oneThatMayBeRunningIsNot(Finding finding) {
+  void aStatementThatMayBeRunningIsNotGivenUp(Finding finding) {
     for (int i = 0; i < 20; i++) {
       findings.add(finding);
     }

@@ -23,7 +23,7 @@ class FollowerLagTest {
   }
 
   @Test
-  void itFollowsAMirrorThatFallsBehindAndCatchesUp() {
+  void theLagFollowsAMirrorThatFallsBehindAndCatchesUp() {
     assertEquals(19, millisAfterTrailingBy(20));
     assertEquals(799, millisAfterTrailingBy(800));
     assertEquals(19, millisAfterTrailingBy(20));

@@ -80,7 +80,7 @@ class TokenMakingTest {
   }
 
   @Test
-  void soItDoesIfTheHomeNodeHasRestartedSince() {
+  void aTokenBeyondTheEndOfTheLogStaysGoodIfTheHomeNodeHasRestartedSince() {
     assertATokenBeyondTheEndIsGood(400);
   }
 

@@ -48,7 +48,7 @@ class BacklogsTest extends MirrorTest {
   }
 
   @KnownBug(failsWith = "its reads leave the sites")
-  void norDoTheirReadsLeaveWhileTheNewLeaderCatchesUp() throws Exception {
+  void noReadsLeaveTheSitesWhileANewLeaderCatchesUp() throws Exception {
     HeldRows site = new HeldRows(home, "t");
     home.stop("db-1");
     commitMany();

@@ -127,7 +127,7 @@ class CatalogChangesTest extends MirrorTest {
   }
 
   @Test
-  void soIsAnEditOfADictionaryWhichEndsAllKeptAnswers() throws Exception {
+  void anEditOfADictionaryIsFoundAndEndsAllKeptAnswers() throws Exception {
     discardServerAfterwards();
     configure("autovacuum", "off");
     Client superuser = connect("tidemark");

@@ -51,7 +51,7 @@ class HousekeepingTest extends MirrorTest {
   }
 
   @Test
-  void soItMayTheOneThatSaysWhatIsTakenOut() throws Exception {
+  void aRestoreMayMakeThePublicationThatSaysWhatIsTakenOut() throws Exception {
     TakeOutList list =
         new TakeOutList() {
           @Override

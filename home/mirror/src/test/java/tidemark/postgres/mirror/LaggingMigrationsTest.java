@@ -49,7 +49,7 @@ class LaggingMigrationsTest extends MirrorTest {
 
   /** So giving a table up does not keep the others in the sites, if it is written fast enough. */
   @KnownBug(failsWith = "its rows were decoded")
-  void norDoTheRowsOfAnUnpublishedTable() throws Exception {
+  void theRowsOfAnUnpublishedTableCostTheStreamNothing() throws Exception {
     assertNotDecoded("INSERT INTO big TABLE big");
   }
 

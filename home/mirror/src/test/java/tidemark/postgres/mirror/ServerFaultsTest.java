@@ -137,7 +137,7 @@ class ServerFaultsTest extends MirrorTest {
 
   /** That is how PostgreSQL looks to a home that is resumed from a snapshot of its memory. */
   @Test
-  void soDoesARunningHomeWhoseSlotHasGoneOnWithoutIt() throws Exception {
+  void aRunningHomeWhoseSlotHasGoneOnWithoutItStartsANewHistory() throws Exception {
     serveSmallTable();
     History before = home.history();
     administer("ALTER ROLE app NOLOGIN");

@@ -93,7 +93,7 @@ class ServerSettingsTest extends MirrorTest {
 
   /** The reader's process learns of the slot's move only once another transaction has ended. */
   @Test
-  void soIsOneWhoseTraceTakesThePlaceOfAnOlderOne() throws Exception {
+  void aPolicyWhoseTraceTakesThePlaceOfAnOlderOneIsNoticed() throws Exception {
     makeSmallTable();
     app.run(
         "ALTER TABLE t ENABLE ROW LEVEL SECURITY",

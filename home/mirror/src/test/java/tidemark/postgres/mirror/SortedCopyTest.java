@@ -164,7 +164,7 @@ class SortedCopyTest extends MirrorTest {
   }
 
   @Test
-  void andThoughLongRowsSwapTheirKeysBeforeEverySeal() throws Exception {
+  void aCopyEndsThoughLongRowsSwapTheirKeysBeforeEverySeal() throws Exception {
     Client holder = holdUpACopyBefore(5, 150);
     Client mover = connect("app");
     String swap =

@@ -91,7 +91,7 @@ class SteadyMigrationsTest extends MirrorTest {
 
   /** The stream has nothing of a partition that was never published. */
   @Test
-  void norWhileARowIsInAPartitionThatNoLookSaw() throws Exception {
+  void noSealFallsWhileARowIsInAPartitionThatNoLookSaw() throws Exception {
     app.run(
         "CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY LIST (id)",
         "CREATE TABLE lasting PARTITION OF t FOR VALUES IN (1); INSERT INTO t VALUES (1, 10)");
@@ -105,7 +105,7 @@ class SteadyMigrationsTest extends MirrorTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"on", "off"})
-  void norWhileARoleWasOtherwise(String countsAreTracked) throws Exception {
+  void noSealFallsWhileARoleWasOtherwiseThanAnyLookSaw(String countsAreTracked) throws Exception {
     String guest = "guest_" + countsAreTracked;
     String banned = "banned_" + countsAreTracked;
     administer("CREATE ROLE %s SUPERUSER".formatted(guest), "CREATE ROLE " + banned);

@@ -57,7 +57,7 @@ class WrongRowsTest extends MirrorTest {
   }
 
   @Test
-  void norIsOneThatWasAddedAndRenamedBetweenTwoReadingsOfTheCatalog() throws Exception {
+  void aLabelThatWasAddedAndRenamedBetweenTwoReadingsOfTheCatalogIsNotServed() throws Exception {
     serveJobs();
     app.run("CREATE TABLE trail (id int PRIMARY KEY, states state[])");
     assertMirrored("SELECT id FROM trail");
@@ -79,7 +79,7 @@ class WrongRowsTest extends MirrorTest {
   }
 
   @Test
-  void norIsOneWhoseFirstNameHasGoneToAnother() throws Exception {
+  void aRenamedLabelWhoseFirstNameHasGoneToAnotherIsNotServed() throws Exception {
     serveJobs();
     home.stop("db-1");
     app.run("ALTER TYPE state ADD VALUE 'stalled'");
@@ -95,7 +95,7 @@ class WrongRowsTest extends MirrorTest {
   }
 
   @Test
-  void norWhenHomeHasConnectedAgainBeforeItsCommit() throws Exception {
+  void aRenamedLabelIsNotServedWhenHomeHasConnectedAgainBeforeItsCommit() throws Exception {
     serveJobs();
     home.stop("db-1");
     app.run("ALTER TYPE state ADD VALUE 'stalled'");

@@ -26,14 +26,14 @@ class DemandsTest {
   }
 
   @Test
-  void butNoLongerLag() {
+  void aProbeOutwaitsNoLagBeyondTheBound() {
     ask("probe", false);
     sealEarlierBeatsFor(2_100);
     assertEquals(List.of("probe refused"), outcomes);
   }
 
   @Test
-  void norAStall() {
+  void aProbeOutwaitsNoStall() {
     nowNanos += 1_900 * Scheduler.MILLIS;
     ask("probe", false);
     nowNanos += 1_100 * Scheduler.MILLIS;

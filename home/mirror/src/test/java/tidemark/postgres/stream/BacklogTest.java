@@ -41,7 +41,7 @@ class BacklogTest {
   }
 
   @Test
-  void oneThatHasJustBegunMayLeaveTheStreamFurtherBehind() {
+  void aTransactionThatHasJustBegunMayLeaveTheStreamFurtherBehind() {
     stream(2, 1_300, true);
     assertEquals(Set.of(), resting);
     stream(2, 400, true);
@@ -58,7 +58,7 @@ class BacklogTest {
   }
 
   @Test
-  void norUntilBatchesHaveChangedAFiftiethOfIt() {
+  void aLargeTableIsNotRestedUntilBatchesHaveChangedAFiftiethOfIt() {
     tableRows = 10_000_000;
     batches(3, 1_900);
     assertEquals(Set.of(), resting);
@@ -76,7 +76,7 @@ class BacklogTest {
   }
 
   @Test
-  void oneThatHasCommittedIsFollowedHoweverFarBehindTheStreamIs() {
+  void aTransactionThatHasCommittedIsFollowedHoweverFarBehindTheStreamIs() {
     written = 1_000_000;
     stream(0, 3_000, false);
     assertEquals(Set.of(), resting);
@@ -130,7 +130,7 @@ class BacklogTest {
   }
 
   @Test
-  void soDoAFewRowsWithLongValues() {
+  void aFewRowsWithLongValuesThatOutrunTheStreamRestTheirTable() {
     keepUp(100, 3_000);
     insertBytes = 100_000;
     bytesPerRow = ROWS_PER_TICK / 10;

@@ -18,7 +18,7 @@ class FloodDelayTest {
   }
 
   @Test
-  void norIsOneThatIsBehindWithLittleToSend() {
+  void aSenderThatIsBehindWithLittleToSendIsNotHeldBack() {
     assertEquals(0, millisHeldAfter(1, 5_000, 500));
   }
 

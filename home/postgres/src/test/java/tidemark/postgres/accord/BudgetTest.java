@@ -41,7 +41,7 @@ class BudgetTest {
   }
 
   @Test
-  void oneThatHasTiedUpFourFifthsStillGetsAFreeConnection() {
+  void aGatewayThatHasTiedUpFourFifthsStillGetsAFreeConnection() {
     first.tied = 48;
     first.wanted = 500;
     run(all);
@@ -49,7 +49,7 @@ class BudgetTest {
   }
 
   @KnownBug(failsWith = "idle gateways keep one each")
-  void soDoesOneThatHasTiedUpAllButTwo() {
+  void aGatewayThatHasTiedUpAllButTwoStillGetsAFreeConnection() {
     first.tied = TOTAL - 2;
     first.wanted = 500;
     run(all);

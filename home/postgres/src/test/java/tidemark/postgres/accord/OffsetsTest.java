@@ -46,7 +46,7 @@ class OffsetsTest {
   private boolean isSecondSetUp = true;
 
   @Test
-  void norIsOneMadeBelowASealOfAnotherCluster() {
+  void noTokenIsMadeBelowASealOfAnotherCluster() {
     apart = List.of("c");
     playHistories();
   }
@@ -90,7 +90,7 @@ class OffsetsTest {
   }
 
   @Test
-  void soDoesOneThatIsLockedOutBeforeTheOtherIsSetUp() {
+  void aClusterThatIsLockedOutBeforeTheOtherIsSetUpStillAgreesWithIt() {
     for (int seed = 0; seed < 100; seed++) {
       random = new Random(seed);
       sealedNanos.clear();

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class ProbedSocketsTest {
   @Test
-  void oneThatIsClosingWaitsOnlyBrieflyForTheServersLastWord() throws IOException {
+  void aClosingSocketWaitsOnlyBrieflyForTheServersLastWord() throws IOException {
     for (ProbedSockets factory : List.of(new ProbedSockets(), new PacedSockets())) {
       try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
           Socket socket = factory.createSocket()) {

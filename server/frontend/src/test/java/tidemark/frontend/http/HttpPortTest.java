@@ -104,7 +104,7 @@ class HttpPortTest {
   }
 
   @Test
-  void butATrickleMayNot() {
+  void aTricklingUploadMayNotTakeManyMinutes() {
     beginUpload();
     passMinute();
     assertEquals("", send("x".repeat(1_000)));

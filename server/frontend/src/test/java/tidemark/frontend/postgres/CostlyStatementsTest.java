@@ -116,7 +116,7 @@ class CostlyStatementsTest extends WireTest {
   }
 
   @Test
-  void oneThatNeedsItsSessionHasALimit() {
+  void aCostlyQueryThatNeedsItsSessionHasALimit() {
     assertEquals("E(54000) Z(I)", client.ask("SELECT current_user, length(repeat('ab', 5000000))"));
   }
 

@@ -55,7 +55,7 @@ class OldSchemaTest extends WireTest {
   }
 
   @Test
-  void soIsAParameterOfAnyStatementThoughItsReadWaits() {
+  void aParameterIsReadAsTheTypeThatItsColumnNowHasThoughItsReadWaits() {
     dateBecomesTimestamp();
     assertEquals("1 2 D(1) C(SELECT 1) Z(I)", Wire.connect(port).run(BY_X, NOON).sync().send());
     client.parse("s", BY_X).sync().send();
@@ -69,7 +69,7 @@ class OldSchemaTest extends WireTest {
   }
 
   @Test
-  void butNotOneOfAReadThatWasDescribedWithTheOldType() {
+  void aParameterOfAReadThatWasDescribedWithTheOldTypeIsNotReadAsTheNew() {
     dateBecomesTimestamp();
     client.parse("s", BY_X).describe('S', "s").sync().send();
     backend.holding = true;
@@ -90,7 +90,7 @@ class OldSchemaTest extends WireTest {
   }
 
   @Test
-  void itsEarlierReadsGoAgainWithIt() {
+  void aTransactionsEarlierReadsGoAgainWithIt() {
     integerBecomesText();
     client.ask("BEGIN; SELECT name FROM hotels");
     client.ask("RESET tidemark.token");
@@ -146,7 +146,7 @@ class OldSchemaTest extends WireTest {
   }
 
   @Test
-  void norIsATextThatItMayHaveFittedToThatType() {
+  void aTextThatWasFittedToOneTypeIsNeverTakenForAnother() {
     create("x date");
     redefine("x timestamp");
     client.parse("s", "INSERT INTO t VALUES (1, $1)").describe('S', "s").sync().send();
@@ -293,7 +293,7 @@ class OldSchemaTest extends WireTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"DELETE FROM t", "SELECT id FROM t"})
-  void soDoesOneInWhichOnlyReadsCameBeforeThatError(String failing) {
+  void aWholeTransactionGoesAgainIfOnlyReadsCameBeforeTheErrorThatSplitIt(String failing) {
     backend.holding = true;
     client.ask("SELECT name FROM hotels; " + failing + "; DELETE FROM hotels");
     backend.held.removeFirst().run();

@@ -39,7 +39,7 @@ class TransactionTest extends WireTest {
   }
 
   @Test
-  void soDoesOneThatGoesHomeWithARead() {
+  void aWriteThatGoesHomeWithAReadAfterAFreezeWaitsForHomesTime() {
     long homeMicros = backend.nowMicros();
     backend.frozenMicros = 5_000_000;
     client.ask("SELECT 1; " + READ + "; " + WRITE);

@@ -58,7 +58,7 @@ class PaceTest {
   }
 
   @Test
-  void norIsOneThatIsSeldomCalled() {
+  void aQueryOfSecondsThatIsSeldomCalledIsNotTriedAtEveryCall() {
     int wholeTries = 0;
     for (long now = 0; now < 30_000 * SECONDS; now += 300 * SECONDS) {
       long patience = pace.patienceNanos(now);

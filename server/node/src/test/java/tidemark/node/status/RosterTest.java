@@ -54,7 +54,7 @@ class RosterTest {
   }
 
   @Test
-  void itIsStillMissingAfterHoursAndARestartOfEveryReplica() {
+  void aCacheIsStillMissingAfterHoursAndARestartOfEveryReplica() {
     world.runFor(3 * 3_600 * SECOND);
     List.of("db-1", "db-2", "db-3").forEach(this::restart);
     world.runFor(10 * SECOND);

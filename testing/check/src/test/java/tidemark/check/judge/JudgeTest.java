@@ -65,7 +65,7 @@ class JudgeTest {
   }
 
   @Test
-  void norMayItsReceiptBeMissingAtTheNextAndThenAppear() {
+  void theReceiptOfAWriteInDoubtMayNotBeMissingAtTheNextAndThenAppear() {
     for (long missedTs : List.of(39L, 40L)) {
       Story story =
           new Story()

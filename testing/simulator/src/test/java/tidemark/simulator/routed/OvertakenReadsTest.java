@@ -35,7 +35,7 @@ class OvertakenReadsTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void theyGoToPostgresAFewAtATime(long seed) {
+  void overtakenReadsGoToPostgresAFewAtATime(long seed) {
     var _ = RoutedRun.run(seed, _ -> SETUP, OvertakenReadsTest::play);
   }
 

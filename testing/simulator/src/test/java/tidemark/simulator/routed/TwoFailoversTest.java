@@ -42,7 +42,7 @@ class TwoFailoversTest {
 
   /** Quick failovers take the offset beyond the clock's, so only the store tells of it. */
   @Test
-  void soDoesOneThatHomeNeverSawThoughTheOffsetFileIsLost() {
+  void aTokenThatHomeNeverSawOutlastsItsServerThoughTheOffsetFileIsLost() {
     var _ = RoutedRun.run(1, _ -> LONE_HOME, TwoFailoversTest::playWithoutFile);
   }
 

@@ -333,7 +333,8 @@ class SpringRecipeTest {
 
   @ParameterizedTest
   @CsvSource({"writer, 200", "stream, 200", "redirect, 302", "nothing, 204"})
-  void soDoesATaskThatWritesTheResponseItself(String ending, int status) throws Exception {
+  void aTaskThatWritesTheResponseItselfHasTheTokenAndSavesIt(String ending, int status)
+      throws Exception {
     assertEquals(status, receive(send("/export/by-itself/" + ending)).statusCode());
     assertEquals(1, cookies.size());
     assertReadsItsWrite();
@@ -350,7 +351,7 @@ class SpringRecipeTest {
 
   @ParameterizedTest
   @CsvSource({"tidemark_token_direct, 0/1", "tidemark_token, 1"})
-  void itDeletesNoCookieThatAnotherResponseMayHaveSetAgain(String name, String value)
+  void aResponseDeletesNoCookieThatAnotherMayHaveSetAgain(String name, String value)
       throws Exception {
     cookies.put(name, value);
     receive(send("/covering"));

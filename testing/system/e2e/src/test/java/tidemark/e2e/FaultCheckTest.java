@@ -23,7 +23,8 @@ class FaultCheckTest {
   }
 
   @Test
-  void norInFrontOfPostgres(@TempDir Path dir) throws Exception {
+  void noPromiseBreaksInFrontOfPostgresWhileALeaderARelayAndALinkFail(@TempDir Path dir)
+      throws Exception {
     String report = checkInFrontOfPostgres(dir, USUAL, "--overlap", "--pool");
     assertTrue(report.matches("(?s).*connections read its write +[1-9].*"), report);
   }

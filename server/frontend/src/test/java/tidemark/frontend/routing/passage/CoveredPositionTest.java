@@ -20,7 +20,7 @@ class CoveredPositionTest {
       new State(new PostgresSettings(PROFILE, Map.of()), State.Staleness.DEFAULT, () -> nowNanos);
 
   @Test
-  void itsReadsNeedNoProofBesideTheToken() {
+  void readsNeedNoProofBesideATokenThatCoversThePosition() {
     state.demandProofFromNow();
     beginGroup();
     answer();
@@ -29,7 +29,7 @@ class CoveredPositionTest {
   }
 
   @Test
-  void theyDoInATransaction() {
+  void readsInATransactionNeedAProofBesideTheToken() {
     state.demandProofFromNow();
     beginGroup();
     state.status = 'T';
@@ -38,7 +38,7 @@ class CoveredPositionTest {
   }
 
   @Test
-  void theyDoIfTheTokenMayBeFromBeforeThePosition() {
+  void readsNeedAProofIfTheTokenMayBeFromBeforeThePosition() {
     beginGroup();
     state.demandProofFromNow();
     answer();

@@ -185,13 +185,13 @@ class AbandonedWritesTest {
   }
 
   @Test
-  void soDoesOneThatEndsWithAFlush() throws Exception {
+  void aWriteThatEndsWithAFlushGetsAnErrorIfItsProcessIsStopped() throws Exception {
     assertAnsweredInATransaction(
         parse("", "UPDATE t SET v = 'old'"), bind("", ""), execute("", 0), FramedMessage.FLUSH);
   }
 
   @Test
-  void soDoesOneWhileIdleConnectionsFillThePool() throws Exception {
+  void aStoppedBackendsWriteGetsAnErrorWhileIdleConnectionsFillThePool() throws Exception {
     for (RawClient other : openTransactions(POOL_SIZE)) {
       other.run("COMMIT");
       other.close();
@@ -200,7 +200,7 @@ class AbandonedWritesTest {
   }
 
   @Test
-  void soDoesOneWhileOpenTransactionsFillThePool() throws Exception {
+  void aStoppedBackendsWriteGetsAnErrorWhileOpenTransactionsFillThePool() throws Exception {
     // A stall of home's own may happen to give an error too.
     for (int tries = 0; tries < 3; tries++) {
       awaitHome();
@@ -247,14 +247,14 @@ class AbandonedWritesTest {
   }
 
   @Test
-  void soDoesOneWhoseRoleCannotLogIn() throws Exception {
+  void aStoppedBackendsWriteGetsAnErrorThoughItsRoleCannotLogIn() throws Exception {
     for (int tries = 0; tries < 3; tries++) {
       assertAnsweredWithoutALogin("");
     }
   }
 
   @KnownBug(failsWith = "no answer in time")
-  void andSoInATransaction() throws Exception {
+  void aStoppedBackendsWriteInATransactionGetsAnErrorThoughItsRoleCannotLogIn() throws Exception {
     for (int tries = 0; tries < TRIES_PAST_STALLS; tries++) {
       assertAnsweredWithoutALogin("BEGIN; UPDATE t SET v = 'old' WHERE id = 2");
     }
@@ -276,7 +276,7 @@ class AbandonedWritesTest {
   }
 
   @KnownBug(failsWith = "no answer in time")
-  void soDoesOneWhoseProcessIsStoppedAfterItHasStarted() throws Exception {
+  void aWriteWhoseProcessIsStoppedAfterItHasStartedGetsAnError() throws Exception {
     for (int tries = 0; tries < TRIES_PAST_STALLS; tries++) {
       awaitHome();
       try (RawClient client = connect()) {
@@ -295,7 +295,7 @@ class AbandonedWritesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", "BEGIN; UPDATE t SET v = 'old' WHERE id = 2"})
-  void butASlowOneIsWaitedFor(String earlier) throws Exception {
+  void aSlowWriteIsWaitedFor(String earlier) throws Exception {
     try (RawClient client = connect()) {
       client.run(earlier);
       assertEquals(
@@ -315,7 +315,7 @@ class AbandonedWritesTest {
 
   /** Home's own role cannot tell that process from one that waits for the standby. */
   @Test
-  void norDoesItBesideASynchronousStandby() throws Throwable {
+  void aWriteBesideASynchronousStandbyDoesNotStartWhenItsStoppedProcessWakes() throws Throwable {
     besideASynchronousStandby(
         () -> {
           var _ = isAnsweredDespiteAStoppedProcess("");

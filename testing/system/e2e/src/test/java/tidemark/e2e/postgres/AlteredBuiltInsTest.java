@@ -130,7 +130,7 @@ class AlteredBuiltInsTest {
   }
 
   @Test
-  void soDoesAGrantOnAllOfThem(@TempDir Path dir) throws Exception {
+  void aGrantOnAllBuiltInFunctionsLeavesReadsInTheSite(@TempDir Path dir) throws Exception {
     try (Fronted own = Fronted.start(dir, 2, 8, SCHEMA)) {
       own.direct(
           """
@@ -214,7 +214,7 @@ class AlteredBuiltInsTest {
   }
 
   @Test
-  void soItIsByANewSessionsReadThatIsPassedThrough() throws Exception {
+  void anEditedPolicyIsObeyedByANewSessionsReadThatIsPassedThrough() throws Exception {
     String sql = "SELECT count(*), random() < 2 FROM locked";
     fronted.direct(
         """
@@ -236,12 +236,12 @@ class AlteredBuiltInsTest {
           silenced | UPDATE pg_trigger SET tgenabled = 'D' WHERE tgrelid = 'silenced'::regclass
           bared    | DELETE FROM pg_trigger WHERE tgrelid = 'bared'::regclass
           """)
-  void soIsATriggerByANewSessionsWrite(String table, String edit) throws Exception {
+  void anEditedTriggerIsObeyedByANewSessionsWrite(String table, String edit) throws Exception {
     assertAWriteObeys(table, edit);
   }
 
   @Test
-  void soIsACheck() throws Exception {
+  void anEditedCheckIsObeyedByANewSessionsWrite() throws Exception {
     assertAWriteObeys(
         "tightened",
         """
@@ -250,7 +250,7 @@ class AlteredBuiltInsTest {
   }
 
   @KnownBug(failsWith = "the pool has the old definition")
-  void soIsAPartitionsBound() throws Exception {
+  void anEditedBoundOfAPartitionIsObeyedByANewSessionsWrite() throws Exception {
     fronted.direct(
         """
         DROP TABLE IF EXISTS split; CREATE TABLE split (n int) PARTITION BY LIST (n);

@@ -168,7 +168,7 @@ class CarriedStateTest {
         "BEGIN;SET CONSTRAINTS ALL DEFERRED;SET LOCAL \"application_name\" = DEFAULT",
         "SET SESSION application_name TO DEFAULT"
       })
-  void itHasThatNameForTheRestOfItsTransactionToo(String steps) throws Exception {
+  void aResetSessionHasItsLoginsNameForTheRestOfItsTransaction(String steps) throws Exception {
     String[] statements = ("SELECT 1" + ELSEWHERE + ";" + steps + ";" + READ_NAME).split(";", -1);
     for (boolean isSimple : List.of(true, false)) {
       try (RawClient direct = connectAsTill(fronted.server().port());
@@ -181,7 +181,7 @@ class CarriedStateTest {
   }
 
   @Test
-  void soItHasIfTheSiteAnsweredTheReset() throws Exception {
+  void aSessionHasItsLoginsNameIfTheSiteAnsweredTheReset() throws Exception {
     try (RawClient client = connectAsTill(fronted.port(Fronted.FAR))) {
       runEach(client, "BEGIN / SET application_name = other / RESET application_name");
       assertEquals("till", ask(client, READ_NAME));
@@ -189,7 +189,7 @@ class CarriedStateTest {
   }
 
   @KnownBug(failsWith = "expected: <till> but was: <>")
-  void soItHasAfterAResetInARoutine() throws Exception {
+  void aSessionHasItsLoginsNameAfterAResetInARoutine() throws Exception {
     try (RawClient client = connectAsTill(fronted.port(Fronted.FAR))) {
       assertEquals("till", ask(client, "DO 'BEGIN RESET ALL; END';" + READ_NAME));
     }
@@ -334,7 +334,7 @@ class CarriedStateTest {
   }
 
   @Test
-  void soDoesOneThatHasCalledAnUnknownExtension() throws Exception {
+  void aSessionThatHasCalledAnUnknownExtensionKeepsItsConnectionOrEnds() throws Exception {
     fronted.direct(
         "CREATE FUNCTION recall() RETURNS real AS '$libdir/pg_trgm', 'show_limit' LANGUAGE c");
     try (RawClient client = connect()) {
@@ -346,7 +346,7 @@ class CarriedStateTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"SELECT pg_advisory_lock(1)", "BEGIN / DELETE FROM job"})
-  void oneThatIsKnownToHoldSomethingGivesWayToNobody(String holding) throws Exception {
+  void aSessionThatIsKnownToHoldSomethingGivesWayToNobody(String holding) throws Exception {
     try (RawClient client = connect();
         RawClient other = connect()) {
       runEach(client, "SELECT run(concat('SET app', '.hidden = 7')) / " + holding);
@@ -423,7 +423,7 @@ class CarriedStateTest {
   }
 
   @KnownBug(failsWith = "the seed may be lost")
-  void soItDoesIfThatIsGoneByTheEndOfTheStatement() throws Exception {
+  void aSeedPinsItsSessionThoughItsFunctionIsGoneByTheEndOfTheStatement() throws Exception {
     try (RawClient client = beginBeforeSowing("DROP FUNCTION sow;")) {
       runEach(client, "SELECT sow(); COMMIT");
       assertEquals(1, pinned(), "the seed may be lost");
@@ -455,7 +455,7 @@ class CarriedStateTest {
   }
 
   @KnownBug(failsWith = "expected: <57014>")
-  void soDoesThatOfTheFirstWriteOfABatch() throws Exception {
+  void theTimeoutOfABatchsFirstWriteCountsItsWaitForTheConnection() throws Exception {
     try (RawClient client = connect()) {
       runEach(client, "SET statement_timeout = '4s'");
       String batch = INSERT_SLOWLY.formatted(2) + ";" + INSERT;
@@ -468,7 +468,7 @@ class CarriedStateTest {
   }
 
   @Test
-  void itsNextStatementHasTheWholeTimeout() throws Exception {
+  void theStatementAfterAQueuedWriteHasTheWholeTimeout() throws Exception {
     try (RawClient client = connect()) {
       runEach(client, "SET statement_timeout = '1min' / BEGIN");
       assertEquals("t", askAfterQueueing(client, INSERT_SLOWLY.formatted(0), 2));
@@ -497,7 +497,7 @@ class CarriedStateTest {
   }
 
   @KnownBug(failsWith = "57P01")
-  void norDoesAnyOtherThatItNeverRan() throws Exception {
+  void aFunctionThatASessionNeverRanDoesNotEndIt() throws Exception {
     assertEquals("t", outcomeBesideAFunctionThatItNeverRan("other"));
   }
 
@@ -520,7 +520,7 @@ class CarriedStateTest {
         READ_HIDDEN,
         "SELECT answer(concat('SH', 'OW app', '.hidden'))"
       })
-  void butItsPassingCodeLosesNothingInSilence(String read) throws Exception {
+  void aSessionsPassingCodeLosesNothingInSilence(String read) throws Exception {
     try (RawClient client = afterPassingCode()) {
       client.send(RawClient.query(read));
       assertEnds(client, "was lost");
@@ -622,7 +622,7 @@ class CarriedStateTest {
   }
 
   @Test
-  void itOutlastsAConnectionThatIsClosedToo() throws Exception {
+  void lastvalOutlastsAConnectionThatIsClosed() throws Exception {
     try (RawClient client = connect()) {
       // A name that home cannot tell keeps the connection from others, so it is replaced.
       runEach(client, "SELECT set_config('app.' || k, 'a', true) FROM lower('local') AS k");
@@ -633,7 +633,7 @@ class CarriedStateTest {
   }
 
   @Test
-  void itOutlastsOneWhereAnyStatementMayDrawAnId() throws Exception {
+  void lastvalOutlastsAFullPoolWhereAnyStatementMayDrawAnId() throws Exception {
     fronted.direct("CREATE DOMAIN drawn AS bigint DEFAULT nextval('item_id_seq')");
     fronted.direct("CREATE TABLE ticket (id drawn); GRANT ALL ON ticket TO PUBLIC");
     try (RawClient client = connect()) {
@@ -669,7 +669,7 @@ class CarriedStateTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"DISCARD SEQUENCES", "DISCARD ALL", "DO 'BEGIN DISCARD SEQUENCES; END'"})
-  void norOutlivesADiscard(String discard) throws Exception {
+  void aCarriedValueDoesNotOutliveADiscard(String discard) throws Exception {
     try (RawClient client = connect()) {
       ask(client, INSERT);
       takeConnection();

@@ -217,7 +217,7 @@ class CleanConnectionsTest {
   }
 
   @Test
-  void norDoesAnyRoutineOfAnOwnerWhoHasNoOtherRole() throws Exception {
+  void aRoutineOfAnOwnerWhoHasNoOtherRoleCostsNoBackend() throws Exception {
     String sql = "SELECT shaped() || pg_backend_pid()";
     Eventually.expect(
         "two sessions on one backend", () -> askOnce("app", sql).equals(askOnce("app", sql)));

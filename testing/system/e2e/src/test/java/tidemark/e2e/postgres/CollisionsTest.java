@@ -197,14 +197,15 @@ class CollisionsTest {
           INSERT INTO person VALUES (#000, 'x#', 0, #) ON CONFLICT (badge) DO UPDATE SET name = 'y#'; id = #
           BEGIN | INSERT INTO person VALUES (#000, 'x#', 0, #) ON CONFLICT DO NOTHING | ROLLBACK; id = #
           """)
-  void soIsARowThatDiffersFromTheOneInserted(String groups, String condition) throws Exception {
+  void aCollidingRowThatDiffersFromTheOneInsertedIsSeen(String groups, String condition)
+      throws Exception {
     stallAndInsert();
     write(groups, true);
     assertEquals("1", readAsTheLogResumes("SELECT count(*) FROM person WHERE " + condition));
   }
 
   @Test
-  void soIsOneInAPipelineThatHasNotEnded() throws Exception {
+  void aCollisionInAPipelineThatHasNotEndedIsSeen() throws Exception {
     stallAndInsert();
     String insert = filled(INSERT + " ON CONFLICT DO NOTHING");
     writer.send(parse("", insert), bind("", ""), execute("", 0), FramedMessage.FLUSH);
@@ -214,7 +215,7 @@ class CollisionsTest {
   }
 
   @Test
-  void soIsOneThatAFunctionMeetsJustAfterItWasMade() throws Exception {
+  void aCollisionThatAFunctionMeetsJustAfterItWasMadeIsSeen() throws Exception {
     write("BEGIN | SELECT random()", true);
     stallAndInsert();
     fronted.direct(filled("CREATE FUNCTION f#() RETURNS void LANGUAGE plpgsql AS " + CATCHING));
@@ -231,7 +232,7 @@ class CollisionsTest {
         "INSERT INTO calm SELECT 1 / (count(*) - 1) FROM people WHERE id = #",
         "INSERT INTO people VALUES (#)"
       })
-  void soIsOneThatAnErrorTellsOfByAnyWay(String write) throws Exception {
+  void aCollisionThatAnErrorTellsOfByAnyWayIsSeen(String write) throws Exception {
     stallAndInsert();
     assertTrue(last(writer, filled(write)).matches("\\w{5}"));
     assertEquals("1", readAsTheLogResumes(BY_KEY));
@@ -245,7 +246,7 @@ class CollisionsTest {
           pet; DELETE FROM person WHERE id = #
           leash; BEGIN | DELETE FROM person WHERE id = # | SELECT random() | COMMIT
           """)
-  void soIsAChildThatKeptItsParent(String child, String groups) throws Exception {
+  void aChildThatKeptItsParentIsSeen(String child, String groups) throws Exception {
     String read = "SELECT count(*) FROM " + child + " WHERE id = #";
     fronted.direct(filled(INSERT));
     catchUp();
@@ -285,7 +286,7 @@ class CollisionsTest {
           BEGIN | LOCK pet; calm WHERE id = #
           BEGIN ISOLATION LEVEL REPEATABLE READ | DELETE FROM person WHERE id = #; calm WHERE id = #
           """)
-  void soIsAllThatWasCommittedBeforeAnyOtherReply(String groups, String rows) throws Exception {
+  void allThatWasCommittedBeforeAnyOtherReplyIsSeen(String groups, String rows) throws Exception {
     String read = "SELECT count(*) FROM " + rows;
     Eventually.expect("the site to answer " + read, () -> isAnsweredAtOnce(read));
     stallAnd("INSERT INTO person VALUES (#, 'p#', #, #); INSERT INTO calm VALUES (#)");

@@ -52,7 +52,7 @@ class CrampedNodesTest {
   }
 
   @Test
-  void soIsOneOfMillionsOfWords() throws Exception {
+  void aTextOfMillionsOfWordsIsPassedThrough() throws Exception {
     try (Connection far = connectForSimpleQueries();
         Statement sql = far.createStatement()) {
       String text = "SELECT set_config('a.b', 'c', true) FROM FROM " + "a,".repeat(5 << 20);
@@ -62,7 +62,7 @@ class CrampedNodesTest {
   }
 
   @Test
-  void andOneThatIsJustShortEnoughForHomeToRead() throws Exception {
+  void aTextThatIsJustShortEnoughForHomeToReadIsPassedThrough() throws Exception {
     try (Connection far = connectForSimpleQueries();
         Statement sql = far.createStatement()) {
       assertEquals(1, sql.executeUpdate("INSERT INTO doc VALUES ('" + "x".repeat(900_000) + "')"));

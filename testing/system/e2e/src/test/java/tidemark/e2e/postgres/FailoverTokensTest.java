@@ -231,7 +231,7 @@ class FailoverTokensTest {
   }
 
   @Test
-  void oneThatOutlivesTheOthersUnawareOutdoesTheirTokens(@TempDir Path dir) throws Exception {
+  void aHomeNodeThatOutlivesTheOthersUnawareOutdoesTheirTokens(@TempDir Path dir) throws Exception {
     DevCluster cluster = startCluster(dir, "--sites=eu=20", "--db-nodes=3");
     awaitLocal(cluster, "0");
     String survivor = cluster.metric("db-1", "tidemark_db_leader") == 0 ? "db-1" : "db-2";

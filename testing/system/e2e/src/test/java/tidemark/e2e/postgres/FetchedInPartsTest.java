@@ -228,7 +228,7 @@ class FetchedInPartsTest {
   }
 
   @KnownBug(failsWith = "34000")
-  void andMoveInIt() throws Exception {
+  void sqlCanMoveInAPortalWhoseRowsAllCameAtOnce() throws Exception {
     try (RawClient far = connectWithASpentPortal()) {
       assertEquals(List.of("C MOVE 0|", "Z T"), far.run("MOVE a"));
     }

@@ -78,7 +78,7 @@ class FitTest {
   }
 
   @Test
-  void itSaysWhatItCannotSee() throws Exception {
+  void theCheckSaysWhatItCannotSee() throws Exception {
     execute(
         "shared", "app", "CREATE TABLE item (id int PRIMARY KEY)", "GRANT SELECT ON item TO other");
     assertCheckSays("shared", "run CREATE EXTENSION pg_stat_statements", "needs disk");

@@ -90,7 +90,7 @@ class FrameworksTest {
 
   /** The recipes hand in a token in one transaction, for those that follow. */
   @KnownBug(failsWith = "the token stayed on another connection")
-  void soItDoesBehindPgBouncerInTransactionMode(@TempDir Path dir) throws Exception {
+  void aRecipeCarriesATokenBehindPgBouncerInTransactionMode(@TempDir Path dir) throws Exception {
     String read = "SELECT name FROM item WHERE id = 1";
     int port = FreePorts.one();
     Process bouncer = startPgBouncer(dir, port);

@@ -62,7 +62,7 @@ class GivingWayTest {
   }
 
   @Test
-  void soDoesOneOfAnotherDatabaseWhenThoseHaveTheirHalfOfThePool() throws Exception {
+  void aSessionOfAnotherDatabaseGivesWayWhenThoseHaveTheirHalfOfThePool() throws Exception {
     fronted.direct("CREATE DATABASE annex");
     try (RawClient admin =
         new RawClient(fronted.server().port(), "tidemark", "database", "annex")) {

@@ -111,7 +111,7 @@ class HeldCommitsTest {
   }
 
   @KnownBug(failsWith = "the call ==> expected: <> but was")
-  void soMayOneThatIsGivenItWhileItsCallerWaits() throws Exception {
+  void aProcedureThatIsGivenACommitWhileItsCallerWaitsMayRunIt() throws Exception {
     String define = "CREATE OR REPLACE PROCEDURE late() LANGUAGE plpgsql AS 'BEGIN %s END'";
     String call =
         "DO 'BEGIN PERFORM pg_advisory_xact_lock(1); INSERT INTO kept VALUES (2); CALL late(); END'";
@@ -152,7 +152,7 @@ class HeldCommitsTest {
   }
 
   @Test
-  void norDoesOneOvertakeAnEarlierStatementsCompletion() throws Exception {
+  void aNoticeDoesNotOvertakeAnEarlierStatementsCompletion() throws Exception {
     fronted.direct(
         """
         CREATE FUNCTION tell() RETURNS int LANGUAGE plpgsql

@@ -50,13 +50,13 @@ class HungProxyTest {
   }
 
   @Test
-  void andThatOfAnExtendedQuery() throws Exception {
+  void theOtherHomeNodesFreeTheRowOfAnExtendedQuery() throws Exception {
     home.line().hangAfterNextOf(home.pids(), /* isOfAll= */ false);
     assertRowIsFreed(30, parse("", WRITE), bind("", ""), execute("", 0), FramedMessage.SYNC);
   }
 
   @KnownBug(failsWith = "lock timeout")
-  void itIsFreedThoughTheProxyHangsForAll() throws Exception {
+  void aRowIsFreedThoughTheProxyHangsForAll() throws Exception {
     home.line().hangAfterNextOf(home.pids(), /* isOfAll= */ true);
     assertRowIsFreed(10, query(WRITE));
   }

@@ -99,7 +99,7 @@ class KeptAnswersTest {
 
   /** The log may be late for one write, but a site that left for each could not pass a row. */
   @Test
-  void itStaysInTheSiteRightAfterSuchAWrite() throws Exception {
+  void anAnswerStaysInTheSiteRightAfterAWriteToAnotherTable() throws Exception {
     String sql = "SELECT same(id) FROM item WHERE id = 1";
     try (Session far = fronted.far()) {
       Eventually.expect(

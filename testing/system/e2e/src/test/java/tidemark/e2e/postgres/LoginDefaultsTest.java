@@ -85,7 +85,7 @@ class LoginDefaultsTest {
   }
 
   @Test
-  void itMakesAQueryOverHttpStrongAndItsOtherDefaultsToo() throws Exception {
+  void aDefaultMakesAQueryOverHttpStrongAndItsOtherDefaultsToo() throws Exception {
     alterRole("SET tidemark.max_staleness = 0");
     for (int i = 1; i <= 5; i++) {
       alterRole("SET app.tenant = 't%d'".formatted(i));
@@ -212,7 +212,7 @@ class LoginDefaultsTest {
         "app.most = 5",
         "session_preload_libraries = plpgsql"
       })
-  void itEndsIfNoConnectionIsLeftThatStartedAsItDid(String setting) throws Exception {
+  void aSessionEndsIfNoConnectionIsLeftThatStartedAsItDid(String setting) throws Exception {
     try (RawClient client = connect()) {
       alterRole("SET " + setting);
       client.send(RawClient.query("SELECT 1" + ELSEWHERE));
@@ -224,7 +224,7 @@ class LoginDefaultsTest {
   }
 
   @Test
-  void itNeedsNoSuchConnectionIfItsRoleMaySetTheSetting() throws Exception {
+  void aSessionNeedsNoConnectionThatStartedAsItDidIfItsRoleMaySetTheSetting() throws Exception {
     fronted.direct("GRANT SET ON PARAMETER session_replication_role TO " + role);
     try (RawClient client = connect()) {
       alterRole("SET session_replication_role = replica");

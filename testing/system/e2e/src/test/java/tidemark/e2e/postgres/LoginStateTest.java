@@ -97,7 +97,7 @@ class LoginStateTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"ROLE app", "DATABASE shop"})
-  void itHasTheDefaultsThatItsSiteHasJustConfirmed(String target) throws Exception {
+  void aLoginHasTheDefaultsThatItsSiteHasJustConfirmed(String target) throws Exception {
     try (RawClient admin = connect("tidemark")) {
       for (String value : new String[] {"1s", "2s", "3s", "4s"}) {
         assertEquals("", ask(admin, "ALTER %s SET lock_timeout = '%s'".formatted(target, value)));
@@ -110,7 +110,7 @@ class LoginStateTest {
   }
 
   @Test
-  void itHasTheDefaultsThatItsTokenCovers() throws Exception {
+  void aLoginHasTheDefaultsThatItsTokenCovers() throws Exception {
     fronted.direct("CREATE ROLE moved LOGIN");
     for (int i = 1; i <= 20; i++) {
       fronted.direct("ALTER ROLE moved SET lock_timeout = " + i);
@@ -124,7 +124,7 @@ class LoginStateTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"ROLE app", "DATABASE shop", "ROLE ALL", "ROLE app IN DATABASE shop"})
-  void itHasTheDefaultsThatWereJustSetElsewhere(String target) throws Exception {
+  void aLoginHasTheDefaultsThatWereJustSetElsewhere(String target) throws Exception {
     try {
       for (int i = 1; i <= 10; i++) {
         fronted.direct("ALTER %s SET app.tenant = %d".formatted(target, i));
@@ -166,7 +166,7 @@ class LoginStateTest {
   }
 
   @Test
-  void itsApplicationsNameIsEscapedAsPostgresDoesIt() throws Exception {
+  void anApplicationsNameIsEscapedAsPostgresDoesIt() throws Exception {
     String[] name = {"application_name", new String("Bücher\t1".getBytes(UTF_8), ISO_8859_1)};
     for (String sql :
         List.of(
@@ -232,7 +232,7 @@ class LoginStateTest {
   }
 
   @Test
-  void itReadsWhatItsLoginTriggerHasWritten() throws Exception {
+  void aSessionReadsWhatItsLoginTriggerHasWritten() throws Exception {
     fronted.direct(
         "SET ROLE app; CREATE TABLE call (id uuid PRIMARY KEY); GRANT ALL ON call TO PUBLIC");
     String count = "SELECT count(*) FROM call";
@@ -366,7 +366,7 @@ class LoginStateTest {
   }
 
   @Test
-  void soItIsInADatabaseThatHomeMayNotLookInto() throws Exception {
+  void whatATriggerSetsUnseenIsAsOfTheLoginInADatabaseThatHomeMayNotLookInto() throws Exception {
     greet("stranger", "NULL");
     fronted.direct("CREATE DATABASE annex");
     int port = fronted.server().port();
@@ -389,7 +389,8 @@ class LoginStateTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void andIfHomeCouldOnceOrItsRoleMayNotListTriggers(boolean couldOnce) throws Exception {
+  void whatATriggerSetsUnseenIsAsOfTheLoginIfHomeCouldOnceLookOrItsRoleMayNotListTriggers(
+      boolean couldOnce) throws Exception {
     String name = "annex_" + couldOnce;
     greet(name, "NULL");
     fronted.direct("CREATE DATABASE " + name);
@@ -648,7 +649,7 @@ class LoginStateTest {
   }
 
   @Test
-  void itDoesPinThatRoleIfItMayHaveTakenALock() throws Exception {
+  void aLoginTriggerPinsARoleThatMayNotReadLocksIfItMayHaveTakenOne() throws Exception {
     greet("locker", "PERFORM pg_advisory_lock_shared(7)");
     fronted.direct("GRANT SELECT ON pg_locks TO app; REVOKE SELECT ON pg_locks FROM PUBLIC");
     try (RawClient client = connect("locker")) {

@@ -163,7 +163,8 @@ class LooseNamesTest {
           collowner FROM pg_collation WHERE collname = 'ucs_basic' | ALTER COLLATION ucs_basic OWNER TO app
           typowner FROM pg_type WHERE typname = 'point' | ALTER TYPE point OWNER TO app
           """)
-  void norOneThatOnlyASuperuserCanMake(String query, String change) throws Exception {
+  void noAnswerOutlivesAChangeThatOnlyASuperuserCanMake(String query, String change)
+      throws Exception {
     String sql = "SELECT " + query;
     try (RawClient far = far();
         RawClient direct = new RawClient(fronted.server().port(), "app")) {
@@ -185,7 +186,8 @@ class LooseNamesTest {
           SELECT ceil(7) | CREATE FUNCTION ceil(int) RETURNS int LANGUAGE sql AS 'SELECT 0'
           SELECT md5('a') | REVOKE EXECUTE ON FUNCTION md5(text) FROM PUBLIC
           """)
-  void norAQueryOfNoTableWhileTheLogIsStalled(String sql, String change) throws Exception {
+  void noAnswerToAQueryOfNoTableOutlivesAChangeWhileTheLogIsStalled(String sql, String change)
+      throws Exception {
     try (RawClient far = far();
         RawClient direct = new RawClient(fronted.server().port(), "app")) {
       catchUp(far);
@@ -274,7 +276,7 @@ class LooseNamesTest {
   }
 
   @Test
-  void soIsEveryOneThatTakesARow() throws Exception {
+  void everyBuiltInFunctionThatTakesARowIsKnown() throws Exception {
     String names =
         fronted.direct(
             """

@@ -14,7 +14,7 @@ class LostDoubtsTest {
   private static final String LATE_WRITE = "UPDATE t SET v = 'belated'";
 
   @KnownBug(failsWith = "expected: <next> but was: <belated>")
-  void thatWriteDoesNotReplaceItsRolesNext(@TempDir Path dir) throws Exception {
+  void aWriteWhoseDoubtIsLostDoesNotReplaceItsRolesNext(@TempDir Path dir) throws Exception {
     try (LinedHome home = LinedHome.startWithARow(dir, LATE_WRITE)) {
       BrittleLine line = home.line();
       home.fronted().direct("REVOKE EXECUTE ON FUNCTION pg_terminate_backend FROM PUBLIC");

@@ -247,7 +247,7 @@ class OutcomesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void itCommitsOnceItsSiteHasHeard(boolean isSimple) throws Exception {
+  void aViewThatBeginsToWriteCommitsOnceItsSiteHasHeard(boolean isSimple) throws Exception {
     String sql = "SELECT n FROM changing WHERE " + isSimple + " IS NOT NULL AND random() < 2";
     fronted.direct(
         "CREATE OR REPLACE VIEW changing AS SELECT 1 AS n; GRANT SELECT ON changing TO app");
@@ -340,7 +340,7 @@ class OutcomesTest {
   }
 
   @Test
-  void soDoesOneWhoseFirstRunCouldHaveHadAKeptAnswer() throws Exception {
+  void aStatementWhoseFirstRunCouldHaveHadAKeptAnswerKeepsItsResultType() throws Exception {
     String sql = "SELECT n FROM other WHERE to_tsvector('simple', 'a') @@ 'a'";
     fronted.direct("ALTER TABLE other ALTER n TYPE int");
     for (int i = 0; i < 5; i++) {
@@ -416,7 +416,7 @@ class OutcomesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"BEGIN", READ_ONLY, "BEGIN; SAVEPOINT s; SET LOCAL app.tenant = 'a'"})
-  void itsTimeInTheSiteCountsTowardsItsTimeout(String beginning) throws Exception {
+  void aTransactionsTimeInTheSiteCountsTowardsItsTimeout(String beginning) throws Exception {
     limitTransactions("3s");
     last(client, beginning);
     Thread.sleep(1_500);
@@ -424,7 +424,7 @@ class OutcomesTest {
   }
 
   @Test
-  void butTheTimeoutStaysAsItWasSet() throws Exception {
+  void aTransactionsTimeoutStaysAsItWasSet() throws Exception {
     limitTransactions("1h");
     last(client, "BEGIN");
     last(client, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE");
@@ -501,7 +501,7 @@ class OutcomesTest {
   }
 
   @Test
-  void butASettingThatTheSiteHasConfirmedIsKept() throws Exception {
+  void aSettingThatTheSiteHasConfirmedIsKeptThroughALoss() throws Exception {
     for (String sql : List.of("BEGIN", "SET app.tenant = 'b'", "COMMIT")) {
       client.send(parse("", sql), bind("", ""), execute("", 0), FramedMessage.FLUSH);
       client.until("C");
@@ -575,14 +575,15 @@ class OutcomesTest {
   }
 
   @Test
-  void soDoesThatOfOneWhichPostgresqlHasParsed() throws Exception {
+  void theParameterOfAStatementThatPostgresqlHasParsedKeepsItsTypeThroughAMigration()
+      throws Exception {
     assertFalse(isAnsweredInSite(countByN("passed") + " AND id::text @@ 'a'"));
     last(client, "ALTER TABLE passed ALTER n TYPE numeric");
     assertEquals(List.of("22P02"), answersToAFraction("passed"));
   }
 
   @Test
-  void soDoesThatOfOneWhoseAnswerWasKept() throws Exception {
+  void theParameterOfAStatementWhoseAnswerWasKeptKeepsItsTypeThroughAMigration() throws Exception {
     String sql = countByN("recalled") + " AND id::text @@ 'a'";
     Eventually.expect("its answer to be kept", () -> isAnsweredInSite(sql) || runsInSite());
     var _ = isAnsweredInSite(sql);
@@ -591,7 +592,7 @@ class OutcomesTest {
   }
 
   @Test
-  void oneThatIsPreparedBeforeTheSiteHearsOfAMigrationTakesTheNewType() throws Exception {
+  void aStatementThatIsPreparedBeforeTheSiteHearsOfAMigrationTakesTheNewType() throws Exception {
     String sql = countByN("overtaken");
     Eventually.expect(
         "an answer from before the migration",
@@ -606,7 +607,7 @@ class OutcomesTest {
   }
 
   @KnownBug(failsWith = "expected: <\\[22P02]> but was: <\\[0]>")
-  void oneThatIsPreparedJustBeforeAMigrationKeepsTheOldType() throws Exception {
+  void aStatementThatIsPreparedJustBeforeAMigrationKeepsTheOldType() throws Exception {
     fronted.cluster().fault("heal");
     String table = Names.fresh("pursued");
     String sql = countByN(table);

@@ -71,7 +71,7 @@ class OwnCommitsTest {
         "BEGIN; DO $$BEGIN INSERT INTO t VALUES (1); COMMIT; END$$; COMMIT",
         "INSERT INTO t VALUES (1); COMMIT"
       })
-  void itGetsPostgresOwnAnswers(String script) throws Exception {
+  void aQueryWithItsOwnCommitGetsPostgresOwnAnswers(String script) throws Exception {
     assertEquals(
         answers(fronted.server().port(), script), answers(fronted.port(Fronted.FAR), script));
   }
@@ -106,7 +106,7 @@ class OwnCommitsTest {
   }
 
   @Test
-  void soItDoesWhereTheCommitWaitsForAProofOfAnEarlierRead() throws Exception {
+  void aLateTimeoutSparesTheSessionWhereTheCommitWaitsForAProofOfAnEarlierRead() throws Exception {
     fronted.awaitLocal("SELECT count(*) FROM t");
     try (RawClient client =
         new RawClient(

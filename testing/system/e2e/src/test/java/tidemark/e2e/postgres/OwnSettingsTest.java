@@ -75,7 +75,7 @@ class OwnSettingsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void theyFollowAReadInTheirGroup(boolean isSimple) throws Exception {
+  void theLabelsFollowAReadInTheirGroup(boolean isSimple) throws Exception {
     assertEquals(
         List.of(localLabel, localLabel, "row", "postgres/", "", "postgres"),
         ask(
@@ -105,7 +105,7 @@ class OwnSettingsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void theyCoverACommitInTheirGroup(boolean isSimple) throws Exception {
+  void theLabelsCoverACommitInTheirGroup(boolean isSimple) throws Exception {
     long before = Long.parseLong(fronted.direct("SELECT pg_current_wal_insert_lsn() - '0/0'"));
     List<String> answers =
         ask(isSimple, "BEGIN", WRITE, "COMMIT", "SHOW tidemark.snapshot", "SHOW tidemark.token");
@@ -130,7 +130,7 @@ class OwnSettingsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void theyOutlastAFailedTransaction(boolean isSimple) throws Exception {
+  void theSettingsOutlastAFailedTransaction(boolean isSimple) throws Exception {
     ask(isSimple, "SET tidemark.max_staleness = '1500ms'");
     ask(isSimple, "BEGIN", WRITE, "SELECT 1 / (n - n) FROM item");
     assertEquals(List.of("25P02"), ask(isSimple, LABEL));
@@ -140,7 +140,7 @@ class OwnSettingsTest {
   }
 
   @Test
-  void theyFollowAnEarlierGroupThatIsUnanswered() throws Exception {
+  void theLabelsFollowAnEarlierGroupThatIsUnanswered() throws Exception {
     client.send(query(WRITE), query("SHOW tidemark.token"), query(WRITE));
     answers();
     String committed = told("snapshot");
@@ -150,7 +150,7 @@ class OwnSettingsTest {
   }
 
   @Test
-  void theirNameMayBeAParameterThatComesAfterAFlush() throws Exception {
+  void aSettingsNameMayBeAParameterThatComesAfterAFlush() throws Exception {
     client.send(parse("", PASSED), bind("", ""), execute("", 0), FramedMessage.FLUSH);
     client.until("C");
     client.send(

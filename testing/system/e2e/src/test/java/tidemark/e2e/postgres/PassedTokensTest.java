@@ -184,8 +184,8 @@ class PassedTokensTest {
 
   @ParameterizedTest
   @CsvSource({"SELECT tidemark.use_token(''), false", "RESET ALL, true"})
-  void soDoesOneThatClearsItsTokenBesideTheRead(String clearing, boolean isSimple)
-      throws Exception {
+  void aConnectionThatClearsItsTokenBesideTheReadStillSharesItsRoles(
+      String clearing, boolean isSimple) throws Exception {
     try (RawClient sibling = new RawClient(fronted.port(Fronted.FAR), "app")) {
       last(sibling, READ);
       fronted.cluster().fault("stall", "eu");
@@ -243,14 +243,15 @@ class PassedTokensTest {
 
   @ParameterizedTest
   @ValueSource(strings = {READ, PASSED, "COPY item TO STDOUT"})
-  void itsOwnTokenFailsAQueryThatWouldMissAWriteMadeDuringTheFirst(String query) throws Exception {
+  void aTransactionsOwnTokenFailsAQueryThatWouldMissAWriteMadeDuringTheFirst(String query)
+      throws Exception {
     beginAround(WRITE);
     assertEquals(
         "40001", last(client, "/* tidemark.token=%s */ %s".formatted(tokenOf(client), query)));
   }
 
   @KnownBug(failsWith = "but was: <40001>")
-  void itNeedNotFailAQueryOfOtherRows() throws Exception {
+  void aTransactionsOwnTokenNeedNotFailAQueryOfOtherRows() throws Exception {
     beginAround("INSERT INTO item SELECT min(id) - 1, 0 FROM item");
     assertEquals(
         fronted.direct(READ),
@@ -267,7 +268,7 @@ class PassedTokensTest {
   }
 
   @Test
-  void butNeitherAQueryOfOtherTablesNorAWrite() throws Exception {
+  void aTransactionsOwnTokenFailsNeitherAQueryOfOtherTablesNorAWrite() throws Exception {
     // What an earlier test wrote has to be sealed before the transaction begins.
     String sealed = "/* tidemark.token=%s */ ".formatted(last(client, PASSED + "; " + SHOW));
     awaitLog(sealed);
@@ -312,7 +313,7 @@ class PassedTokensTest {
   }
 
   @Test
-  void soDoesOneThatWasImported() throws Exception {
+  void anImportedSnapshotFailsALaterToken() throws Exception {
     try (RawClient exporter = new RawClient(fronted.port(Fronted.FAR), "app")) {
       String name =
           last(exporter, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_export_snapshot()");
@@ -493,7 +494,7 @@ class PassedTokensTest {
   }
 
   @KnownBug(failsWith = "but was: <40001>")
-  void soDoesOneThatWasExportedElsewhere() throws Exception {
+  void aSnapshotThatWasExportedElsewhereTakesATokenThatIsOlderThanItself() throws Exception {
     try (RawClient direct = new RawClient(fronted.server().port(), "app")) {
       importWithAnOlderToken(direct);
     }

@@ -90,7 +90,7 @@ class ProofTest {
   }
 
   @Test
-  void soDoTheTypesOfPgvectorAndPostgis(@TempDir Path dir) throws Exception {
+  void theTypesOfPgvectorAndPostgisStayInTheSite(@TempDir Path dir) throws Exception {
     Path programs = Postgres.versions().getLast();
     assumeTrue(
         Stream.of("vector", "postgis")

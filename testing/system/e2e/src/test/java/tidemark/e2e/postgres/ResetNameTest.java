@@ -33,7 +33,8 @@ class ResetNameTest {
   }
 
   @Test
-  void soDoesOneWhoseRoleHadLoggedInBeforeTheRoutineWasMade(@TempDir Path dir) throws Exception {
+  void aWriteStoresItsLoginsNameThoughItsRoleHadLoggedInBeforeTheRoutineWasMade(@TempDir Path dir)
+      throws Exception {
     try (Fronted fronted = Fronted.start(dir, 4, 1, "CREATE TABLE sale (id int PRIMARY KEY)")) {
       fronted.direct("CREATE ROLE clerk LOGIN");
       fronted.trustEveryone();

@@ -299,7 +299,7 @@ class RevokedLoginsTest {
   }
 
   @Test
-  void oneThatCanNeverHaveTheLastConnectionIsToldToLogInAgain() throws Exception {
+  void aSessionThatCanNeverHaveTheLastConnectionIsToldToLogInAgain() throws Exception {
     try (Session first = newRole("t_pinned", "guests, by_token");
         Session second = logIn("t_pinned", "t_pinned")) {
       first.read("SELECT pg_try_advisory_lock(9)");

@@ -482,7 +482,7 @@ class SessionDetailsTest {
   }
 
   @Test
-  void oneThatHasYetToSyncIsNotIdle() throws Exception {
+  void aSessionThatHasYetToSyncIsNotIdle() throws Exception {
     try (RawClient flushed = far();
         RawClient idle = far()) {
       flushed.send(

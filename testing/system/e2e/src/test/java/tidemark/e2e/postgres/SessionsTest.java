@@ -147,7 +147,7 @@ class SessionsTest {
   }
 
   @Test
-  void soItDoesForAnOwnerWhoDoesNotOwnThePublication() throws Exception {
+  void whatAPublicationForbidsWorksForAnOwnerWhoDoesNotOwnThePublication() throws Exception {
     fronted.direct(
         """
         CREATE ROLE migrator LOGIN PASSWORD 'secret' ROLE app;
@@ -172,12 +172,12 @@ class SessionsTest {
   }
 
   @Test
-  void soCanASessionThatHasTakenSuchAnOwnersRole() throws Exception {
+  void aSessionThatHasTakenARoleWithoutPlpgsqlCanDropAColumn() throws Exception {
     dropColumnWithoutPlpgsql("taken", "app", "SET ROLE taken", "");
   }
 
   @KnownBug(failsWith = "permission denied for language plpgsql")
-  void soCanATransactionThatHasJustTakenIt() throws Exception {
+  void aTransactionThatHasJustTakenARoleWithoutPlpgsqlCanDropAColumn() throws Exception {
     String role = Names.fresh("seized");
     dropColumnWithoutPlpgsql(role, "app", "", "SET LOCAL ROLE %s;".formatted(role));
   }

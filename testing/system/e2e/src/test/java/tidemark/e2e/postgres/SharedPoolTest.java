@@ -84,7 +84,7 @@ class SharedPoolTest {
   }
 
   @Test
-  void itsOwnSessionsTakeTurns() throws Exception {
+  void theSessionsOfARoleAtItsLimitTakeTurns() throws Exception {
     fronted.direct("CREATE ROLE queued LOGIN CONNECTION LIMIT 1");
     RawClient holder = open("queued");
     assertEquals("1", ask(holder, HOLD));
@@ -146,7 +146,7 @@ class SharedPoolTest {
   }
 
   @KnownBug(failsWith = "permission denied for view pg_settings")
-  void soDoesOneThatMayNotReadTheSettings() throws Exception {
+  void aRoleThatMayNotReadTheSettingsLogsInAndWrites() throws Exception {
     writeWithout("pg_settings");
   }
 

@@ -72,7 +72,7 @@ class SkippedTimesTest {
   private final SplittableRandom random = new SplittableRandom(SEED);
 
   @Test
-  void theyAreComparedAsInstants(@TempDir Path dir) throws Exception {
+  void skippedTimesAreComparedAsInstants(@TempDir Path dir) throws Exception {
     try (Fronted fronted = Fronted.start(dir, 2, 8, SCHEMA);
         Session direct = fronted.admin();
         Session far = fronted.far()) {

@@ -142,7 +142,7 @@ class StaleLoginsTest {
   }
 
   @Test
-  void itIsADurationThatOnlyALoginCanGive() throws Exception {
+  void theSettingIsADurationThatOnlyALoginCanGive() throws Exception {
     for (String value : List.of("3s", "soon", "-1")) {
       String refusal =
           assertThrows(IOException.class, () -> connect("app", SETTING, value)).toString();

@@ -131,7 +131,7 @@ class StandbyTest {
   }
 
   @Test
-  void soDoVectorsAndGeometry() throws Exception {
+  void vectorsAndGeometryRunOnTheStandby() throws Exception {
     String count = "SELECT count(*) FROM pg_available_extensions WHERE name ~ '^(vector|postgis)$'";
     assumeTrue(fronted.direct(count).equals("2"), "pgvector and PostGIS are not installed");
     fronted.direct(
@@ -185,7 +185,7 @@ class StandbyTest {
   }
 
   @Test
-  void soDoesOneByPostgresqlsOwnFilesUnlessTheyAreCompared() throws Exception {
+  void aSearchByPostgresqlsOwnFilesGoesHomeUnlessTheyAreCompared() throws Exception {
     fronted.direct("CREATE EXTENSION unaccent; DROP SCHEMA tidemark_search CASCADE");
     String select = "SELECT %s FROM memo WHERE random() < 2";
     try {
@@ -266,7 +266,7 @@ class StandbyTest {
   }
 
   @Test
-  void norIsItsErrorShownInATransaction() throws Exception {
+  void theErrorOfAViewThatComesAndGoesIsNotShownInATransaction() throws Exception {
     for (int i = 0; i < 4; i++) {
       awaitStandby();
       beginOnStandby("SELECT id AS before_brief_%d FROM account".formatted(i));
@@ -278,7 +278,7 @@ class StandbyTest {
   }
 
   @Test
-  void norIfOnlyARoutineReadsIt() throws Exception {
+  void theErrorOfAViewThatComesAndGoesIsNotShownIfOnlyARoutineReadsIt() throws Exception {
     for (int i = 0; i < 4; i++) {
       awaitStandby();
       beginOnStandby("SELECT id AS before_routine_%d FROM account".formatted(i));
@@ -391,7 +391,7 @@ class StandbyTest {
   }
 
   @Test
-  void soDoesOneThatIsPausedInANewQuery() throws Exception {
+  void aBackendThatIsPausedInANewQueryCostsATrip() throws Exception {
     String sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
     int pausedAsTheyRan = 0;
     // On a busy machine, any one try may go home, or be paused before or after its sleep.
@@ -473,7 +473,7 @@ class StandbyTest {
   }
 
   @KnownBug(failsWith = "the transaction outlasted its timeout")
-  void itCountsAllQueriesOfTheMessageThatBeginsIt() throws Exception {
+  void aTransactionsTimeoutCountsAllQueriesOfTheMessageThatBeginsIt() throws Exception {
     assumeTransactionTimeouts();
     // A try that goes home is ended in time.
     for (int tries = 0; tries < 10; tries++) {
@@ -796,7 +796,7 @@ class StandbyTest {
   }
 
   @Test
-  void itsAnswersAreKeptUntilTheirRowsChange() throws Exception {
+  void aStandbysAnswersAreKeptUntilTheirRowsChange() throws Exception {
     String sql = "SELECT id, moves FROM account WHERE id::text @@ plainto_tsquery($1)";
     FramedMessage[] search = {parse("", sql), bind("", "", "1"), DESCRIBE, EXECUTE, SYNC};
     for (int i = 0; i < 2; i++) {

@@ -63,7 +63,7 @@ class TwoPhaseTest {
   }
 
   @Test
-  void oneThatHasAskedForLastvalCanBePrepared() throws Exception {
+  void aTransactionThatHasAskedForLastvalCanBePrepared() throws Exception {
     try (RawClient client = connect()) {
       String id = insertAndLoseConnection(client);
       client.run("BEGIN");
@@ -86,7 +86,7 @@ class TwoPhaseTest {
   }
 
   @KnownBug(failsWith = "0A000")
-  void soCanOneThatHasUsedItInAWrite() throws Exception {
+  void aTransactionThatHasUsedLastvalInAWriteCanBePrepared() throws Exception {
     try (RawClient client = connect()) {
       insertAndLoseConnection(client);
       client.run("BEGIN");

@@ -44,7 +44,7 @@ class UnjoinedCacheTest {
   }
 
   @Test
-  void itBecomesReadyAndPassesStatementsThrough() throws Exception {
+  void anUnjoinedCacheBecomesReadyAndPassesStatementsThrough() throws Exception {
     try (Session session = fronted.far()) {
       assertEquals("0", session.read(READ));
       assertEquals("postgres", session.source());
@@ -94,7 +94,7 @@ class UnjoinedCacheTest {
   }
 
   @Test
-  void itAnswersOverHttpToo() throws Exception {
+  void anUnjoinedCacheAnswersOverHttp() throws Exception {
     var response = fronted.post("app:secret", "{\"sql\": \"SELECT 1\"}");
     assertEquals(200, response.statusCode(), response.body());
   }

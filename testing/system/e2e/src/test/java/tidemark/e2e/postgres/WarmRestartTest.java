@@ -23,7 +23,7 @@ class WarmRestartTest {
   private DevCluster cluster;
 
   @Test
-  void itCatchesUpAndAnswersFromItsDisk(@TempDir Path dir) throws Exception {
+  void aRestartedCacheCatchesUpAndAnswersFromItsDisk(@TempDir Path dir) throws Exception {
     try (Postgres started = Postgres.startLogical(Postgres.versions().getLast())) {
       server = started;
       direct("CREATE TABLE t (id int PRIMARY KEY, n int, body text)");
