@@ -10,6 +10,7 @@ import tidemark.sql.Call;
  * partition. Its commit has no {@link RowChange} for the table, unless it has edits: then the rows
  * that those leave out follow it.
  *
+ * @param firstTs as in a {@link RowChange}, for the first commit that changed the table
  * @param ranges between them they hold every old and new key, in every index of the table
  * @param reorderedIndexes those in which a key appeared or moved, so that a cache must fetch again
  * @param statement if not null, its {@code RowRewrite} turns the table as it was just before this
@@ -18,6 +19,7 @@ import tidemark.sql.Call;
  */
 public record BulkChange(
     long commitTs,
+    long firstTs,
     long changedColumns,
     List<KeyRange> ranges,
     List<Integer> reorderedIndexes,
@@ -42,10 +44,11 @@ public record BulkChange(
       List<KeyRange> ranges,
       List<Integer> reorderedIndexes,
       @Nullable Call statement) {
-    this(commitTs, changedColumns, ranges, reorderedIndexes, statement, null);
+    this(commitTs, commitTs, changedColumns, ranges, reorderedIndexes, statement, null);
   }
 
   public BulkChange withoutEdits() {
-    return new BulkChange(commitTs, changedColumns, ranges, reorderedIndexes, statement);
+    return new BulkChange(
+        commitTs, firstTs, changedColumns, ranges, reorderedIndexes, statement, null);
   }
 }

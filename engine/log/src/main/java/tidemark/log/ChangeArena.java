@@ -31,7 +31,11 @@ final class ChangeArena {
   private static final int BEFORE_LENGTH = 56;
   private static final int AFTER_LENGTH = 60;
   private static final int PATCH_LENGTH = 64;
-  private static final int HEADER_BYTES = 68;
+
+  /** How far the entry's {@code firstTs} lies above its {@code commitTs}, or less. */
+  private static final int FIRST_DISTANCE = 68;
+
+  private static final int HEADER_BYTES = 72;
   private static final int LENGTH_OF_ABSENT = -1;
   private static final int LENGTH_OF_UNKNOWN = -2;
   private static final int CHUNKS = 256;
@@ -80,6 +84,10 @@ final class ChangeArena {
     link(chunk, at + INDEX_CHAIN, index, 0);
     LONGS.set(chunk, at + COLUMNS, change.changedColumns());
     INTS.set(chunk, at + INDEX_ID, change.indexId());
+    INTS.set(
+        chunk,
+        at + FIRST_DISTANCE,
+        Math.clamp(change.firstTs() - change.commitTs(), 0, Integer.MAX_VALUE));
     int next = put(key, chunk, at + KEY_LENGTH, at + HEADER_BYTES);
     next = put(change.before(), chunk, at + BEFORE_LENGTH, next);
     next = put(change.after(), chunk, at + AFTER_LENGTH, next);
@@ -136,8 +144,10 @@ final class ChangeArena {
             chunk,
             at + PATCH_LENGTH,
             at + HEADER_BYTES + key.length + before.length + after.length);
+    long commitTs = (long) LONGS.get(chunk, at);
     return new KeyChange(
-        (long) LONGS.get(chunk, at),
+        commitTs,
+        commitTs + (int) INTS.get(chunk, at + FIRST_DISTANCE),
         (int) INTS.get(chunk, at + INDEX_ID),
         key,
         (long) LONGS.get(chunk, at + COLUMNS),

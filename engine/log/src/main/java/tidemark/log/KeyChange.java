@@ -12,12 +12,14 @@ import tidemark.sql.ScanFilters;
  * What one commit did at one key of one index. A row that moves within an index leaves one key and
  * arrives at another.
  *
+ * @param firstTs as in a {@link RowChange}
  * @param before the row, {@link #ABSENT} or {@link #UNKNOWN}
  * @param after likewise
  * @param patch what is known of the row where that is {@link #UNKNOWN}, if anything
  */
 public record KeyChange(
     long commitTs,
+    long firstTs,
     int indexId,
     byte[] key,
     long changedColumns,
@@ -36,7 +38,7 @@ public record KeyChange(
 
   public KeyChange(
       long commitTs, int indexId, byte[] key, long changedColumns, byte[] before, byte[] after) {
-    this(commitTs, indexId, key, changedColumns, before, after, null);
+    this(commitTs, commitTs, indexId, key, changedColumns, before, after, null);
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -52,6 +54,7 @@ public record KeyChange(
   /** Gives each key that a row change touched. */
   public static void forEach(RowChange change, Consumer<KeyChange> action) {
     long ts = change.commitTs();
+    long firstTs = change.firstTs();
     long columns = change.changedColumns();
     byte[] before = Objects.requireNonNullElse(change.oldRow(), UNKNOWN);
     byte[] after = Objects.requireNonNullElse(change.newRow(), UNKNOWN);
@@ -60,14 +63,17 @@ public record KeyChange(
       byte[] oldKey = keys.oldKey();
       byte[] newKey = keys.newKey();
       if (oldKey != null && Arrays.equals(oldKey, newKey)) {
-        action.accept(new KeyChange(ts, keys.indexId(), oldKey, columns, before, after, patch));
+        action.accept(
+            new KeyChange(ts, firstTs, keys.indexId(), oldKey, columns, before, after, patch));
         continue;
       }
       if (oldKey != null) {
-        action.accept(new KeyChange(ts, keys.indexId(), oldKey, columns, before, ABSENT, patch));
+        action.accept(
+            new KeyChange(ts, firstTs, keys.indexId(), oldKey, columns, before, ABSENT, patch));
       }
       if (newKey != null) {
-        action.accept(new KeyChange(ts, keys.indexId(), newKey, columns, ABSENT, after, patch));
+        action.accept(
+            new KeyChange(ts, firstTs, keys.indexId(), newKey, columns, ABSENT, after, patch));
       }
     }
   }

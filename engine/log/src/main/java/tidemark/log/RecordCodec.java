@@ -20,6 +20,9 @@ final class RecordCodec {
   private static final int BULK_EDITS = SCHEMA_PATCH + 1;
   private static final int PASSING = BULK_EDITS + 1;
 
+  /** Comes before a change's kind, with the distance from its commitTs to a later firstTs. */
+  private static final int FIRST_TS = PASSING + 1;
+
   private RecordCodec() {}
 
   static byte[] encode(List<? extends LogRecord> records) {
@@ -34,6 +37,7 @@ final class RecordCodec {
     out.int64(record.commitTs());
     switch (record) {
       case RowChange change -> {
+        writeDistance(change.firstTs() - change.commitTs(), out);
         RowPatch patch = change.patch();
         if (patch != null) {
           patch.writeTo(out.int8(PATCH));
@@ -45,6 +49,7 @@ final class RecordCodec {
         writeOptional(change.newRow(), out);
       }
       case BulkChange bulk -> {
+        writeDistance(bulk.firstTs() - bulk.commitTs(), out);
         out.int8(bulk.edits() == null ? BULK : BULK_EDITS);
         out.varLong(bulk.changedColumns()).list(bulk.ranges(), KeyRange::writeTo);
         out.list(bulk.reorderedIndexes(), (id, to) -> to.varLong(id));
@@ -72,22 +77,33 @@ final class RecordCodec {
     }
   }
 
-  static LogRecord read(ByteReader in) {
-    return read(in.int64(), in.int8(), in);
+  private static void writeDistance(long distance, ByteWriter out) {
+    if (distance > 0) {
+      out.int8(FIRST_TS).varLong(distance);
+    }
   }
 
-  private static LogRecord read(long commitTs, int kind, ByteReader in) {
+  static LogRecord read(ByteReader in) {
+    long commitTs = in.int64();
+    int kind = in.int8();
+    return kind == FIRST_TS
+        ? read(commitTs, commitTs + in.varLong(), in.int8(), in)
+        : read(commitTs, commitTs, kind, in);
+  }
+
+  private static LogRecord read(long commitTs, long firstTs, int kind, ByteReader in) {
     if (kind < Frame.PARTITIONS) {
-      return readChange(commitTs, kind, null, in);
+      return readChange(commitTs, firstTs, kind, null, in);
     }
     return switch (kind) {
       case PATCH -> {
         RowPatch patch = RowPatch.readFrom(in);
-        yield readChange(commitTs, in.int8() % Frame.PARTITIONS, patch, in);
+        yield readChange(commitTs, firstTs, in.int8() % Frame.PARTITIONS, patch, in);
       }
       case BULK, BULK_EDITS ->
           new BulkChange(
               commitTs,
+              firstTs,
               in.varLong(),
               in.list(KeyRange::readFrom),
               in.list(ByteReader::varInt),
@@ -108,8 +124,12 @@ final class RecordCodec {
   static void skip(ByteReader in) {
     long commitTs = in.int64();
     int kind = in.int8();
+    if (kind == FIRST_TS) {
+      in.varLong();
+      kind = in.int8();
+    }
     if (kind >= Frame.PARTITIONS) {
-      read(commitTs, kind, in);
+      read(commitTs, commitTs, kind, in);
       return;
     }
     in.varLong();
@@ -126,11 +146,11 @@ final class RecordCodec {
   }
 
   private static RowChange readChange(
-      long commitTs, int partition, @Nullable RowPatch patch, ByteReader in) {
+      long commitTs, long firstTs, int partition, @Nullable RowPatch patch, ByteReader in) {
     long columns = in.varLong() - 1;
     List<IndexKeys> keys = in.list(RecordCodec::readKeys);
     return new RowChange(
-        commitTs, partition, columns, keys, readOptional(in), readOptional(in), patch);
+        commitTs, firstTs, partition, columns, keys, readOptional(in), readOptional(in), patch);
   }
 
   private static void writeKeys(IndexKeys keys, ByteWriter out) {

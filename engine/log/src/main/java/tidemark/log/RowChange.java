@@ -9,12 +9,16 @@ import org.jspecify.annotations.Nullable;
  * <p>The partition, the columns and the keys are the change's summary, which reaches a site even
  * when the rows do not. Both rows are null in a summary.
  *
+ * @param firstTs the token of the first commit that changed the row. In front of PostgreSQL a
+ *     record stands for all commits of a seal, and its {@code commitTs} lies just above the seal
+ *     before. This errs low: it is {@code commitTs} where the commit is unknown, as in a repair.
  * @param changedColumns a bit a column, the top one for 63 and later; all for an insert or delete
  * @param keys one for each of the table's indexes, the primary first
  * @param patch what stands in for both rows, which are then null too.
  */
 public record RowChange(
     long commitTs,
+    long firstTs,
     int partition,
     long changedColumns,
     List<IndexKeys> keys,
@@ -33,7 +37,16 @@ public record RowChange(
       List<IndexKeys> keys,
       byte @Nullable [] oldRow,
       byte @Nullable [] newRow) {
-    this(commitTs, partition, changedColumns, keys, oldRow, newRow, null);
+    this(commitTs, commitTs, partition, changedColumns, keys, oldRow, newRow, null);
+  }
+
+  public RowChange withFirstTs(long ts) {
+    return new RowChange(commitTs, ts, partition, changedColumns, keys, oldRow, newRow, patch);
+  }
+
+  /** This change with a patch, or with nothing, in place of its rows. */
+  public RowChange withOnly(@Nullable RowPatch standIn) {
+    return new RowChange(commitTs, firstTs, partition, changedColumns, keys, null, null, standIn);
   }
 
   /** The id of its table's primary index. */
@@ -45,9 +58,7 @@ public record RowChange(
   public RowChange trimmed(int minOmittedBytes) {
     RowPatch trimmed =
         oldRow == null || newRow == null ? null : RowPatch.between(oldRow, newRow, minOmittedBytes);
-    return trimmed == null
-        ? this
-        : new RowChange(commitTs, partition, changedColumns, keys, null, null, trimmed);
+    return trimmed == null ? this : withOnly(trimmed);
   }
 
   public boolean isSummary() {
@@ -55,6 +66,6 @@ public record RowChange(
   }
 
   public RowChange summary() {
-    return new RowChange(commitTs, partition, changedColumns, keys, null, null);
+    return withOnly(null);
   }
 }

@@ -59,6 +59,15 @@ class RecentChangesTest {
   }
 
   @Test
+  void aKeptChangeStillNamesItsFirstCommit() {
+    RecentChanges log = new RecentChanges(100, ROOMY);
+    log.append(change(101, 7, 1, 80L, 90L).withFirstTs(150));
+    log.close(200);
+
+    assertEquals(150, log.now().changesAfter(KeyRange.all(INDEX), 100).getFirst().firstTs());
+  }
+
+  @Test
   void aPriceChangeLeavesOtherHotelsNightsColumnsAndFiltersAlone() {
     RecentChanges log = new RecentChanges(100, ROOMY);
     log.append(change(110, 7, 3, 50L, 60L));

@@ -35,6 +35,7 @@ final class Arrivals {
   /**
    * A change, in the table's present layout.
    *
+   * @param ts the token of its commit's end
    * @param isExact false if only its keys can be relied on
    * @param isListed as {@link BulkBudget} has decided
    * @param bytes about the memory that it takes
@@ -42,6 +43,7 @@ final class Arrivals {
    */
   record Decoded(
       int xid,
+      long ts,
       Change.Images images,
       boolean isExact,
       boolean isListed,
@@ -59,7 +61,7 @@ final class Arrivals {
   /** What a decoded value takes beside its bytes. */
   static final int VALUE_BYTES = 32;
 
-  private record Entry(int xid, Change change, boolean isListed) {}
+  private record Entry(int xid, long ts, Change change, boolean isListed) {}
 
   /** The slots of a layout's columns, and those that were added after it. */
   private record Placing(StreamedColumns columns, List<Integer> absent) {}
@@ -86,6 +88,7 @@ final class Arrivals {
   private final ArrayDeque<Entry> afterDraft = new ArrayDeque<>();
 
   private TableDrafts.@Nullable Drafted drafted;
+  private long draftedTs;
   private boolean isTooMuch;
   private Map<Long, Integer> truncated = new HashMap<>();
   private long bytes;
@@ -94,7 +97,7 @@ final class Arrivals {
   private @Nullable NewLabels newLabels;
 
   /** Gives the memory that this adds. */
-  long add(int xid, Change change, boolean isListed) {
+  long add(int xid, long ts, Change change, boolean isListed) {
     long before = bytes;
     if (change.isTruncation()) {
       long heap = change.layout().table();
@@ -103,18 +106,23 @@ final class Arrivals {
       entries.removeIf(entry -> entry.change.layout().table() == heap);
       bytes = entries.stream().mapToLong(entry -> entry.change.bytes()).sum();
     } else {
-      (drafted == null ? entries : afterDraft).add(new Entry(xid, change, isListed));
+      (drafted == null ? entries : afterDraft).add(new Entry(xid, ts, change, isListed));
       bytes += change.bytes();
     }
     return bytes - before;
   }
 
   /** Likewise. A seal takes one draft of a table at most. */
-  long add(TableDrafts.Drafted later) {
+  long add(TableDrafts.Drafted later, long ts) {
     long before = bytes;
     forgoDraft();
     drafted = later;
+    draftedTs = ts;
     return bytes - before;
+  }
+
+  long draftedTs() {
+    return draftedTs;
   }
 
   /** Null if there is none that is of use, and then the entries are all there is. */
@@ -140,7 +148,7 @@ final class Arrivals {
       return false;
     }
     for (Change change : changes) {
-      entries.add(new Entry(drafted.xid(), change, /* isListed= */ false));
+      entries.add(new Entry(drafted.xid(), draftedTs, change, /* isListed= */ false));
       bytes += change.bytes();
     }
     entries.addAll(afterDraft);
@@ -358,7 +366,7 @@ final class Arrivals {
           entry.change.bytes()
               + (long) VALUE_BYTES * decoders.size()
               + (whole == null ? 0 : whole.row.length);
-      return new Decoded(entry.xid, images, isExact, entry.isListed, bytes, whole);
+      return new Decoded(entry.xid, entry.ts, images, isExact, entry.isListed, bytes, whole);
     }
 
     /** Null if the partition has gone, or is yet to be read. */

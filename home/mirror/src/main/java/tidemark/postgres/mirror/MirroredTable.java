@@ -267,6 +267,8 @@ final class MirroredTable {
         throw e;
       }
       giveUp(e.getMessage(), onDoubt);
+    } finally {
+      delta.setCommit(Delta.UNKNOWN_TS);
     }
     if (!suspects.isEmpty()) {
       onDoubt.accept(
@@ -278,6 +280,7 @@ final class MirroredTable {
       Arrivals.Decoding decoding, Set<RowKey> suspects, long roomBytes, Consumer<Doubt> onDoubt) {
     try {
       for (Arrivals.Decoded change; (change = decoding.next()) != null; ) {
+        delta.setCommit(change.ts());
         apply(change, suspects);
         if (delta.bytes() > roomBytes
             || (delta.bytes() > Footprint.PIECE_BYTES && HeapReserve.isSpent())) {
@@ -293,6 +296,7 @@ final class MirroredTable {
   }
 
   private void lay(Draft draft) {
+    delta.setCommit(arrivals.draftedTs());
     delta.lay(draft);
     if (comparison != null) {
       comparison.onDraft(draft);

@@ -41,6 +41,9 @@ final class StoreTarget implements Target {
 
   private int forgoneSeals;
 
+  /** That of the last seal. Offsets only rise, so a commit's token errs low until the next. */
+  private long walOffset;
+
   StoreTarget(
       Feed.Stream source,
       Tables tables,
@@ -53,6 +56,7 @@ final class StoreTarget implements Target {
     this.counters = counters;
     machine = settings.url().machine();
     sealBytes = settings.limits().sealBytes();
+    walOffset = place().walOffset();
   }
 
   @Override
@@ -68,7 +72,7 @@ final class StoreTarget implements Target {
   @Override
   public boolean apply(StreamedCommit commit) {
     HeapExhausted.throwUnlessReserved();
-    tables.apply(commit);
+    tables.apply(commit, commit.endPosition() + walOffset + 1);
     if (commit.changes().isEmpty() || commit.changes().size() >= BulkBudget.BULK_ROWS) {
       return false;
     }
@@ -157,6 +161,7 @@ final class StoreTarget implements Target {
       }
     }
     tables.onSealed();
+    walOffset = place.walOffset();
     gatheredBytes = 0;
     forgoneSeals = 0;
     counters.seals().increment();

@@ -283,7 +283,8 @@ final class Tables {
     }
   }
 
-  void apply(StreamedCommit commit) {
+  /** Takes a commit with the token of its end. */
+  void apply(StreamedCommit commit, long ts) {
     for (long leaf : commit.spoiled()) {
       MirroredTable table = byLeaf.get(leaf);
       if (table != null) {
@@ -297,13 +298,13 @@ final class Tables {
             byLeaf::get,
             (table, drafted) -> {
               changed.add(table);
-              bytes += table.arrivals().add(drafted);
+              bytes += table.arrivals().add(drafted, ts);
             });
     for (Change change : undrafted) {
       MirroredTable table = byLeaf.get(change.layout().table());
       if (table != null) {
         changed.add(table);
-        bytes += table.arrivals().add(commit.xid(), change, isListed);
+        bytes += table.arrivals().add(commit.xid(), ts, change, isListed);
       }
       while (bytes > maxBytes) {
         giveUpChanges(

@@ -1,5 +1,6 @@
 package tidemark.store.intake;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,11 @@ import tidemark.store.rows.References;
 /** The last state of some rows of one table. It must not change once an {@link Intake} has it. */
 public final class Delta {
   private static final int BYTES_PER_ENTRY = 110;
+  private static final int BYTES_PER_FIRST_TS = 40;
   private static final int MIN_OUTLINED_ROWS = 1_000;
+
+  /** Stands for the timestamp of a change that is no known commit's. It is below all others. */
+  public static final long UNKNOWN_TS = 0;
 
   private final Table table;
   private Map<RowKey, byte[]> rows = new LinkedHashMap<>();
@@ -26,6 +31,14 @@ public final class Delta {
   /** The keys whose rows are stored with a mark, as {@link References} has it. */
   private Predicate<RowKey> marked = _ -> false;
 
+  /** For each key that only known commits have changed, the first of them. */
+  private final Map<RowKey, Long> firstTsByKey = new HashMap<>();
+
+  /** It is boxed once, since all rows of a commit share it. */
+  private Long currentTs = UNKNOWN_TS;
+
+  private long firstTs = Long.MAX_VALUE;
+  private long draftTs = UNKNOWN_TS;
   private @Nullable Draft draft;
   private @Nullable PassingVersions passing;
   private long bytes;
@@ -43,12 +56,37 @@ public final class Delta {
     }
   }
 
+  /** Names the commit from which the next rows or the next draft come, or {@link #UNKNOWN_TS}. */
+  public void setCommit(long ts) {
+    if (ts != currentTs) {
+      currentTs = ts;
+    }
+  }
+
+  /** The first commit that changed any row. It errs low. */
+  long firstTs() {
+    return firstTs;
+  }
+
+  /** The first commit that changed this row. It errs low. */
+  long firstTs(RowKey key) {
+    long ts = firstTsByKey.getOrDefault(key, UNKNOWN_TS);
+    return draft != null && draft.isDrafted(key) ? Math.min(ts, draftTs) : ts;
+  }
+
   /** A null row is a deletion. A {@code LeanRow} keeps the long values that the key has stored. */
   public void put(RowKey key, byte @Nullable [] row) {
     byte[] stored = row == null ? Layer.DELETED : row;
     byte[] replaced = rows.put(key, stored);
     bytes += stored.length;
     bytes += replaced == null ? BYTES_PER_ENTRY + key.bytes().length : -replaced.length;
+    firstTs = Math.min(firstTs, currentTs);
+    if (currentTs == UNKNOWN_TS) {
+      firstTsByKey.remove(key);
+    } else if (replaced == null) {
+      firstTsByKey.put(key, currentTs);
+      bytes += BYTES_PER_FIRST_TS;
+    }
     if (replaced != null) {
       passing = passing == null ? new PassingVersions(table) : passing;
       passing.add(key, replaced, stored);
@@ -91,6 +129,8 @@ public final class Delta {
     }
     loose.forEach(this::put);
     draft = accepted;
+    draftTs = currentTs;
+    firstTs = Math.min(firstTs, currentTs);
   }
 
   @Nullable Draft draft() {

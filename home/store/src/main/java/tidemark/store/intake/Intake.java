@@ -414,6 +414,7 @@ public final class Intake {
             storage.crew(),
             new SealRoom(limits.sealBytes(), onHeavy),
             commitTs,
+            seal.closedTs(),
             editBudget,
             environment.nanos().getAsLong());
     List<Integer> emptyIndexes = new ArrayList<>();

@@ -66,19 +66,11 @@ final class IntakeWrites {
       if (kept == 0) {
         return change;
       }
-      RowPatch patch =
+      return change.withOnly(
           new RowPatch(
               kept,
               Objects.requireNonNull(change.oldRow()),
-              Objects.requireNonNull(change.newRow()));
-      return new RowChange(
-          change.commitTs(),
-          change.partition(),
-          change.changedColumns(),
-          change.keys(),
-          null,
-          null,
-          patch);
+              Objects.requireNonNull(change.newRow())));
     }
   }
 
@@ -120,6 +112,7 @@ final class IntakeWrites {
   private final Crew crew;
   private final SealRoom room;
   private final long commitTs;
+  private final long closedTs;
   private final Allowance editBudget;
   private final long nowNanos;
   private final RowWrites writes = new RowWrites();
@@ -135,12 +128,14 @@ final class IntakeWrites {
   private final IdentityHashMap<LogRecord, LogRecord> patches = new IdentityHashMap<>();
   private long listedBytes;
 
-  IntakeWrites(Crew crew, SealRoom room, long commitTs, Allowance editBudget, long nowNanos) {
+  IntakeWrites(
+      Crew crew, SealRoom room, long commitTs, long closedTs, Allowance editBudget, long nowNanos) {
     this.room = room;
     this.crew = crew;
     this.editBudget = editBudget;
     this.nowNanos = nowNanos;
     this.commitTs = commitTs;
+    this.closedTs = closedTs;
   }
 
   /** A {@link Chunk} of rows that replace nothing but themselves. */
@@ -243,7 +238,15 @@ final class IntakeWrites {
       slices.forEach(slice -> slice.steps.forEach(step -> besideDrafts.add(step.asLogged())));
       loneDrafts.add(draft);
       outlines.add(
-          () -> new Outline(draft.extent(), List.of(), draft, overruled, editBudget, nowNanos));
+          () ->
+              new Outline(
+                  inSeal(delta.firstTs()),
+                  draft.extent(),
+                  List.of(),
+                  draft,
+                  overruled,
+                  editBudget,
+                  nowNanos));
     } else if (!netsToNothing) {
       outline(delta, slices, overruled);
     }
@@ -283,7 +286,10 @@ final class IntakeWrites {
     Draft draft = delta.draft();
     Outline.Extent extent = draft == null ? new Outline.Extent(delta.table()) : draft.extent();
     extents.add(extent);
-    outlines.add(() -> new Outline(extent, changes, draft, overruled, editBudget, nowNanos));
+    outlines.add(
+        () ->
+            new Outline(
+                inSeal(delta.firstTs()), extent, changes, draft, overruled, editBudget, nowNanos));
   }
 
   /** Puts back the head's rows over what was drafted for these keys, and gives those that were. */
@@ -349,7 +355,7 @@ final class IntakeWrites {
     }
     List<Step> steps = new ArrayList<>(keys.size());
     for (RowKey key : keys) {
-      Step step = step(delta.table(), key, head, delta.row(key));
+      Step step = step(delta, key, head);
       if (step != null) {
         if (!room.take(Footprint.of(step.change))) {
           return List.of();
@@ -360,12 +366,25 @@ final class IntakeWrites {
     return steps;
   }
 
-  private @Nullable Step step(Table table, RowKey key, Intake.Head head, byte @Nullable [] newRow) {
+  /** A change may be older than this seal, and the token of a seal's last commit lies beyond it. */
+  private long inSeal(long ts) {
+    return Math.clamp(ts, commitTs, closedTs);
+  }
+
+  private @Nullable RowChange change(
+      Delta delta, RowKey key, byte @Nullable [] oldRow, byte @Nullable [] newRow) {
+    RowChange change = RowWrites.change(commitTs, delta.table(), key, oldRow, newRow);
+    return change == null ? null : change.withFirstTs(inSeal(delta.firstTs(key)));
+  }
+
+  private @Nullable Step step(Delta delta, RowKey key, Intake.Head head) {
+    Table table = delta.table();
+    byte[] newRow = delta.row(key);
     byte[] entry = head.primaryEntry(table, key);
     boolean wasMarked = entry != null && References.isMarked(entry);
     byte[] oldRow = entry == null ? null : References.unmarked(entry);
     if (isShort(oldRow) && isShort(newRow)) {
-      RowChange change = RowWrites.change(commitTs, table, key, oldRow, newRow);
+      RowChange change = change(delta, key, oldRow, newRow);
       return change == null ? null : new Step(key, change, wasMarked, 0, newRow, List.of());
     }
     LeanRow old = oldRow == null ? null : lean(table, key, oldRow);
@@ -377,8 +396,7 @@ final class IntakeWrites {
       byte[] whole = Objects.requireNonNull(head.row(table, key));
       oldImage = now == null ? whole : now.imageOf(whole);
     }
-    RowChange change =
-        RowWrites.change(commitTs, table, key, oldImage, now == null ? null : now.image());
+    RowChange change = change(delta, key, oldImage, now == null ? null : now.image());
     if (change == null) {
       return null;
     }

@@ -67,18 +67,21 @@ final class Outline {
     }
   }
 
+  private final long firstTs;
   private final Extent extent;
   private final List<RowChange> listed = new ArrayList<>();
   private final byte @Nullable [] edits;
 
   /** The changes come on top of the draft, and what it has for the overruled keys is void. */
   Outline(
+      long firstTs,
       Extent extent,
       List<RowChange> changes,
       @Nullable Draft draft,
       List<RowKey> overruled,
       Allowance budget,
       long nowNanos) {
+    this.firstTs = firstTs;
     this.extent = extent;
     List<RowChange> inPlace = new ArrayList<>();
     List<RowChange> moved = new ArrayList<>();
@@ -140,7 +143,7 @@ final class Outline {
     extent.coverings.forEach(covering -> covering.addTo(ranges));
     BulkChange bulk =
         new BulkChange(
-            commitTs, extent.columns, ranges, List.copyOf(extent.reordered), null, edits);
+            commitTs, firstTs, extent.columns, ranges, List.copyOf(extent.reordered), null, edits);
     return Stream.concat(Stream.of(bulk), listed.stream());
   }
 }

@@ -136,7 +136,7 @@ final class MadeUpRows {
     }
     List<KeyRange> all = List.of(KeyRange.all(children.primaryKey().id()));
     return new BulkChange(
-        ++ts, Table.bit(AMOUNT), all, List.of(), null, RowEdits.pack(List.of(edits)));
+        ++ts, ts, Table.bit(AMOUNT), all, List.of(), null, RowEdits.pack(List.of(edits)));
   }
 
   /** Some amounts grow longer, so that pages are copied as well as overwritten. */
