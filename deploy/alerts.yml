@@ -91,6 +91,15 @@ groups:
           summary: Reads are refused at {{ $labels.site }}.
           description: The site cannot reach home, is over its budget there, or is out of CPU.
 
+      - alert: TidemarkSavesRefused
+        expr: sum by (site, table) (rate(tidemark_stale_overwrites_total[5m])) > 0.1
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: Writes to {{ or $labels.table "some tables" }} keep getting 40001 at {{ $labels.site }}.
+          description: They change rows that the site read stale. `refused_saves` in `tidemark.queries` names the statements.
+
       - alert: TidemarkNodeDown
         expr: up{job="tidemark"} == 0
         for: 2m

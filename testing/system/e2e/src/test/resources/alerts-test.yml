@@ -254,3 +254,15 @@ tests:
         exp_samples:
           - { labels: '{alertname="TidemarkCertificateExpiring", site="ap"}', value: 1 }
           - { labels: '{alertname="TidemarkCertificateUnusable", site="eu"}', value: 1 }
+
+  - name: saves to one table keep failing, and another site has a rare conflict
+    interval: 1m
+    input_series:
+      - { series: 'tidemark_stale_overwrites_total{site="ap", table="public.cart"}', values: 0+30x12 }
+      - { series: 'tidemark_stale_overwrites_total{site="ap"}', values: 0+0x12 }
+      - { series: 'tidemark_stale_overwrites_total{site="eu", table="public.cart"}', values: 0+1x12 }
+    promql_expr_test:
+      - expr: count by (alertname, site, table) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{alertname="TidemarkSavesRefused", site="ap", table="public.cart"}', value: 1 }

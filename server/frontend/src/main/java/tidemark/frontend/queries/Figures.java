@@ -15,8 +15,8 @@ import tidemark.core.Scheduler;
 import tidemark.sql.syntax.Redaction;
 
 /**
- * What is known of one shape. Only its counts of calls are for all time. In everything else a call
- * weighs less as it ages, so that a change shows at once.
+ * What is known of one shape. Only its counts of calls and refusals are for all time. In everything
+ * else a call weighs less as it ages, so that a change shows at once.
  */
 public final class Figures {
   private static final Comparator<Figures> BUSIEST_FIRST =
@@ -48,6 +48,7 @@ public final class Figures {
   private final double[] recentCalls = new double[Place.ALL.length];
   private final double[] latencies = new double[Buckets.COUNT];
   private final Waits waits = new Waits();
+  private long refusedSaves;
   private double callsPerSecond;
   private String whyNotLocal = "";
   private long agedNanos;
@@ -111,6 +112,11 @@ public final class Figures {
     return calls[place.index()];
   }
 
+  /** How many of its calls got 40001 for a stale read. */
+  long refusedSaves() {
+    return refusedSaves;
+  }
+
   public double callsPerSecond() {
     return callsPerSecond;
   }
@@ -171,6 +177,7 @@ public final class Figures {
       }
     }
     waits.add(tally);
+    refusedSaves += tally.refusedSaves;
     tally.senders.forEach(role -> addSender(role, senders));
     callsPerSecond += tally.calls / RATE_SECONDS;
     whyNotLocal = tally.whyNotLocal.isEmpty() ? whyNotLocal : tally.whyNotLocal;
@@ -185,6 +192,7 @@ public final class Figures {
     callsPerSecond += other.callsPerSecond;
     Weights.add(recentCalls, other.recentCalls);
     waits.add(other.waits);
+    refusedSaves += other.refusedSaves;
     other.senders.forEach(role -> addSender(role, senders));
     return this;
   }
@@ -202,7 +210,7 @@ public final class Figures {
   public void writeTo(ByteWriter out) {
     out.string(query).int8(kind.ordinal()).string(whyNotLocal);
     Arrays.stream(calls).forEach(out::varLong);
-    out.int64(Double.doubleToLongBits(callsPerSecond));
+    out.varLong(refusedSaves).int64(Double.doubleToLongBits(callsPerSecond));
     Weights.write(recentCalls, out);
     Weights.write(latencies, out);
     waits.writeTo(out);
@@ -213,6 +221,7 @@ public final class Figures {
     Figures figures = new Figures(in.string(), in.oneOf(Kind.values()), 0);
     figures.whyNotLocal = in.string();
     Arrays.setAll(figures.calls, _ -> in.varLong());
+    figures.refusedSaves = in.varLong();
     figures.callsPerSecond = Double.longBitsToDouble(in.int64());
     Weights.read(in, figures.recentCalls);
     Weights.read(in, figures.latencies);

@@ -47,7 +47,7 @@ public record QueriesView(Shape shape, Query plan) {
         why_not_local text,
         from_node bigint, from_site bigint, from_home bigint, from_postgres bigint,
         from_standby bigint, wait_rank integer, waited_ms numeric, wait_share numeric,
-        round_trips numeric, wait_cause text, remedy text)
+        round_trips numeric, wait_cause text, remedy text, refused_saves bigint)
       """;
 
   /** Null if the query does not name the view. Throws if it cannot be planned. */
@@ -176,7 +176,8 @@ public record QueriesView(Shape shape, Query plan) {
       rounded(all.shareOf(waits.millis()), 3),
       rounded(waits.trips(), 1),
       waits.millis() == 0 ? null : cause.words(),
-      cause.remedy().isEmpty() ? null : cause.remedy()
+      cause.remedy().isEmpty() ? null : cause.remedy(),
+      figures.refusedSaves()
     };
   }
 

@@ -36,6 +36,7 @@ public final class QueryStatistics {
   private final Map<String, Figures> shapes = new HashMap<>();
   private final Map<Series, Histogram> histograms = new HashMap<>();
   private final Waits waits = new Waits();
+  private final RefusedSaves refusedSaves;
   private long waitsAgedNanos;
   final LongAdder postgresReads = new LongAdder();
   private volatile Gatherer gatherer = then -> then.accept(busiest(SHAPES, _ -> true));
@@ -43,6 +44,7 @@ public final class QueryStatistics {
   public QueryStatistics(Metrics metrics, LongSupplier nanoTime) {
     this.metrics = metrics;
     this.nanoTime = nanoTime;
+    refusedSaves = new RefusedSaves(metrics, nanoTime);
     waitsAgedNanos = nanoTime.getAsLong();
     for (Place place : Place.ALL) {
       histograms.computeIfAbsent(new Series(Kind.READ, place), this::publish);
@@ -67,6 +69,10 @@ public final class QueryStatistics {
   public synchronized Waits waits() {
     ageWaitsTo(nanoTime.getAsLong());
     return Waits.sumOf(List.of(waits));
+  }
+
+  public RefusedSaves refusedSaves() {
+    return refusedSaves;
   }
 
   /** How many reads PostgreSQL has answered so far. */

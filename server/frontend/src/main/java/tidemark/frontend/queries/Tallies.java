@@ -62,6 +62,12 @@ public final class Tallies {
     node.postgresReads.increment();
   }
 
+  /** Counts a statement that got 40001 because it changed a stale row of a table. */
+  public void onRefusedSave(Tally statement, String table) {
+    statement.refusedSaves++;
+    node.refusedSaves().add(statement.query, table);
+  }
+
   /** Counts the start of a session. */
   public void onLogin(Cause cause, long elapsedNanos) {
     boolean isLocal = cause == Cause.SITE;

@@ -32,6 +32,7 @@ public final class Tally {
 
   final Set<String> senders = new HashSet<>(2);
   int calls;
+  int refusedSaves;
   String whyNotLocal = "";
 
   private int hits;
@@ -88,7 +89,9 @@ public final class Tally {
   }
 
   boolean isEmpty() {
-    return calls == 0 && Arrays.stream(waitedNanos).allMatch(waited -> waited == 0);
+    return calls == 0
+        && refusedSaves == 0
+        && Arrays.stream(waitedNanos).allMatch(waited -> waited == 0);
   }
 
   private void count(Place place, int bucket, long elapsedNanos) {
@@ -109,6 +112,7 @@ public final class Tally {
     Arrays.fill(waitedNanos, 0);
     Arrays.fill(trips, 0);
     calls = 0;
+    refusedSaves = 0;
     hits = 0;
     whyNotLocal = "";
   }

@@ -66,6 +66,18 @@ class QueryStatisticsTest {
   }
 
   @Test
+  void refusedSavesAreCountedByStatementWithoutTheirValues() {
+    for (int total = 0; total < 3; total++) {
+      tallies.onRefusedSave(tallies.of("UPDATE cart SET total = " + total, Kind.WRITE), "cart");
+      second();
+    }
+
+    assertEquals(
+        "[[UPDATE cart SET total = ?, 3]]",
+        select("SELECT query, refused_saves FROM tidemark.queries"));
+  }
+
+  @Test
   void aStatementOfMinutesIsNotShownAsOneOfTenSeconds() {
     call("SELECT slow", 1, Place.POSTGRES, 230_000);
 

@@ -8,6 +8,7 @@ import static tidemark.node.status.Words.duration;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -21,6 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tidemark.frontend.queries.RefusedSaves;
 import tidemark.node.status.NodeState.Lag;
 import tidemark.node.status.NodeState.State;
 import tidemark.node.status.Problem.Severity;
@@ -29,6 +31,9 @@ import tidemark.node.status.Problem.Severity;
 final class NodeProblems {
   private static final int WARM_PERCENT = 90;
   private static final long LEAST_FREE_BYTES = 1L << 30;
+
+  /** Fewer in a minute are the ordinary conflicts of a busy application. */
+  private static final int MANY_REFUSED_SAVES = 60;
 
   /** A site's caches, or the replicas. */
   private final List<NodeState> group;
@@ -153,6 +158,26 @@ final class NodeProblems {
             .formatted(site, hindered.getFirst().standbyObstacle()),
         "The reads that it would answer cost a round trip to home meanwhile.",
         nodes);
+  }
+
+  static Optional<Problem> ofRefusedSaves(Collection<Report> reports) {
+    List<Report> refusing =
+        reports.stream().filter(report -> report.refusedSaves().count() > 0).toList();
+    long count = refusing.stream().mapToLong(report -> report.refusedSaves().count()).sum();
+    List<String> nodes = refusing.stream().map(report -> report.node().name()).sorted().toList();
+    return refusing.stream()
+        .map(Report::refusedSaves)
+        .max(Comparator.comparingLong(RefusedSaves.Recent::count))
+        .map(
+            most ->
+                new Problem(
+                    "refused saves",
+                    count < MANY_REFUSED_SAVES ? NOTICE : WARNING,
+                    "Stale saves get 40001 at %s: %d in the last minute, such as one to %s."
+                        .formatted(Words.list(nodes), count, most.table()),
+                    "`refused_saves` in `tidemark.queries` names the statements. Retry them, read"
+                        + " with `FOR UPDATE`, or forward their requests.",
+                    nodes));
   }
 
   static Problem slowLogins(List<String> nodes) {

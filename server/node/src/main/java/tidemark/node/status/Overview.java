@@ -114,6 +114,7 @@ public record Overview(
     if (!expired.isEmpty()) {
       problems.add(NodeProblems.expiredCertificates(expired));
     }
+    NodeProblems.ofRefusedSaves(reports).ifPresent(problems::add);
     List<String> loggingIn = namesOf(reports, Report::waitsForLogins);
     if (!loggingIn.isEmpty()) {
       problems.add(NodeProblems.slowLogins(loggingIn));

@@ -11,6 +11,7 @@ import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.Keys;
 import tidemark.frontend.queries.Figures;
+import tidemark.frontend.queries.RefusedSaves;
 import tidemark.frontend.queries.Waits;
 import tidemark.net.Peer;
 import tidemark.postgres.admin.StandbyRisk;
@@ -32,6 +33,7 @@ record Report(
     List<QueryReport> queries,
     boolean omitsQueries,
     Waits waits,
+    RefusedSaves.Recent refusedSaves,
     @Nullable MirrorStatus postgres,
     List<StandbyRisk> standbyRisks,
     List<Notice> notices,
@@ -67,6 +69,7 @@ record Report(
     optional(out, forwardedRequests, ForwardedRequests::writeTo);
     out.list(queries, QueryReport::writeTo).bool(omitsQueries);
     waits.writeTo(out);
+    refusedSaves.writeTo(out);
     optional(out, postgres, MirrorStatus::writeTo);
     out.list(standbyRisks, StandbyRisk::writeTo).list(notices, Notice::writeTo);
     out.list(events, Event::writeTo);
@@ -92,6 +95,7 @@ record Report(
         in.list(QueryReport::readFrom),
         in.bool(),
         Waits.readFrom(in),
+        RefusedSaves.Recent.readFrom(in),
         optional(in, MirrorStatus::readFrom),
         in.list(StandbyRisk::readFrom),
         in.list(Notice::readFrom),

@@ -86,6 +86,7 @@ final class Reporter {
             reported,
             reported.size() < busy.size(),
             queries.waits(),
+            queries.refusedSaves().recent(),
             node.mirrorStatus(),
             node.standbyRisks(),
             Stream.concat(

@@ -121,6 +121,19 @@ class StatusExchangeTest {
   }
 
   @Test
+  void aRefusedSaveIsShownWithItsTableForAMinute() {
+    TestNode cache = start("eu-1");
+    cache.tallies.onRefusedSave(cache.tallies.of("DELETE FROM cart", Kind.WRITE), "public.cart");
+    world.runFor(55 * SECOND);
+    assertEquals(
+        List.of("Stale saves get 40001 at eu-1: 1 in the last minute, such as one to public.cart."),
+        home.problems());
+
+    world.runFor(10 * SECOND);
+    assertEquals(List.of(), home.problems());
+  }
+
+  @Test
   void aLargeSitesLastCacheReportsAllItsCausesAndItsCostliestStatement() {
     TestNode first = start("eu-1");
     TestNode last = start("eu-z");
