@@ -567,6 +567,10 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       onReady(message);
       return;
     }
+    if (type == 'N' && sent.onAnswer != null && message.field('C').equals("42622")) {
+      // The client heard that its statement's names are shortened when it prepared that.
+      return;
+    }
     if (sent.onAnswer != null && "123tTnC".indexOf(type) >= 0) {
       sent.onAnswer.accept(message);
     } else if (!clearances.isOurs(message)) {

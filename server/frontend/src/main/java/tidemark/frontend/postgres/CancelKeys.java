@@ -2,19 +2,20 @@ package tidemark.frontend.postgres;
 
 import io.netty.channel.Channel;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tidemark.frontend.routing.session.SiteSessions;
 
-/** The keys with which a node's SQL connections can be cancelled, from any of its event loops. */
-final class CancelKeys {
-  private record Cancellable(Runnable cancel, Channel channel, int secretKey) {}
+/** The keys with which a node's SQL sessions can be signalled, from any of its event loops. */
+final class CancelKeys implements SiteSessions {
+  /** What it takes to judge who may signal a session, and to signal it. */
+  record SessionKey(int secret, String role) {}
 
-  /**
-   * Above any that Linux gives a process. A client may hand its id to {@code pg_cancel_backend}, or
-   * take a notification with that id for its own, so it must not be one of PostgreSQL's.
-   */
-  private static final int FIRST_PROCESS_ID = 1 << 30;
+  private record Registered(SessionKey key, Channel channel, Consumer<Signal> onSignal) {}
 
   /** The ten bits above these hint at the node. */
   private static final int SERIAL_BITS = 20;
@@ -22,9 +23,12 @@ final class CancelKeys {
   private static final int SERIALS = 1 << SERIAL_BITS;
 
   private final SecureRandom random = new SecureRandom();
-  private final Map<Integer, Cancellable> byProcessId = new ConcurrentHashMap<>();
+  private final Map<Integer, Registered> byProcessId = new ConcurrentHashMap<>();
   private int firstProcessId = FIRST_PROCESS_ID;
-  private int lastSerial = -1;
+
+  /** It starts anywhere, or a restarted node and one with the same hint would repeat its ids. */
+  private int lastSerial = random.nextInt(SERIALS);
+
   private volatile @Nullable CancelRelay relay;
 
   /** Call it before the first connection. */
@@ -48,34 +52,74 @@ final class CancelKeys {
     return firstProcessId + lastSerial;
   }
 
-  /** Lets the connection be cancelled until its channel closes, with the key that this gives. */
-  int register(int processId, Channel channel, Runnable cancel) {
-    int secretKey = random.nextInt();
-    byProcessId.put(processId, new Cancellable(cancel, channel, secretKey));
+  /** Lets the session be signalled until its channel closes, with the secret that this gives. */
+  int register(int processId, String role, Channel channel, Consumer<Signal> onSignal) {
+    SessionKey key = new SessionKey(random.nextInt(), role);
+    byProcessId.put(processId, new Registered(key, channel, onSignal));
     channel.closeFuture().addListener(closed -> byProcessId.remove(processId));
-    return secretKey;
+    return key.secret;
+  }
+
+  /** Null unless one of this node's sessions has that id. */
+  @Nullable SessionKey ownKey(int processId) {
+    Registered session = byProcessId.get(processId);
+    return session == null ? null : session.key;
+  }
+
+  @Override
+  public void find(int processId, Consumer<@Nullable Target> then) {
+    Consumer<@Nullable List<SessionKey>> conclude =
+        ofOthers -> {
+          List<SessionKey> keys = new ArrayList<>(ofOthers == null ? List.of() : ofOthers);
+          SessionKey own = ownKey(processId);
+          if (own != null) {
+            keys.add(own);
+          }
+          then.accept(
+              ofOthers != null && keys.size() == 1 ? targetOf(processId, keys.getFirst()) : null);
+        };
+    CancelRelay others = relay;
+    if (others == null) {
+      conclude.accept(List.of());
+    } else {
+      others.find(processId, conclude);
+    }
+  }
+
+  private Target targetOf(int processId, SessionKey key) {
+    return new Target() {
+      @Override
+      public String role() {
+        return key.role;
+      }
+
+      @Override
+      public void send(Signal signal, Runnable then) {
+        signal(processId, key.secret, signal, then);
+      }
+    };
   }
 
   /**
-   * Runs {@code then} when the request has had its effect. A client that waits for that may send
-   * its next statement without fear for it.
+   * Runs {@code then} when the signal has had its effect. A client that waits for that may send its
+   * next statement without fear for it.
    */
-  void cancel(int processId, int secretKey, Runnable then) {
-    if (cancelOwn(processId, secretKey, then)) {
+  void signal(int processId, int secret, Signal signal, Runnable then) {
+    if (signalOwn(processId, secret, signal, then)) {
       return;
     }
     CancelRelay others = relay;
     if (others == null) {
       then.run();
     } else {
-      others.passOn(processId, secretKey, then);
+      others.passOn(processId, secret, signal, then);
     }
   }
 
-  /** Gives false, and runs nothing, if this node has no such connection. */
-  boolean cancelOwn(int processId, int secretKey, Runnable then) {
-    Cancellable target = byProcessId.get(processId);
-    if (target == null || target.secretKey != secretKey) {
+  /** Gives false, and runs nothing, if this node has no such session. */
+  boolean signalOwn(int processId, int secret, Signal signal, Runnable then) {
+    Registered target = byProcessId.get(processId);
+    if (target == null || target.key.secret != secret) {
       return false;
     }
     target
@@ -83,7 +127,7 @@ final class CancelKeys {
         .eventLoop()
         .execute(
             () -> {
-              target.cancel.run();
+              target.onSignal.accept(signal);
               then.run();
             });
     return true;

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ import tidemark.frontend.routing.Router;
 import tidemark.frontend.routing.builtin.Courtesy;
 import tidemark.frontend.routing.builtin.Identity;
 import tidemark.frontend.routing.session.ClientSession;
+import tidemark.frontend.routing.session.SiteSessions.Signal;
 import tidemark.frontend.security.Login;
 import tidemark.frontend.security.ScramExchange;
 import tidemark.frontend.security.Security;
@@ -187,7 +189,8 @@ final class Handshake extends ByteToMessageDecoder implements Client {
   private void onOpening(Fields fields, boolean moreFollows) {
     int code = fields.int32();
     if (code == CANCEL_REQUEST) {
-      port.cancelKeys.cancel(fields.int32(), fields.int32(), () -> Sockets.close(channel));
+      port.cancelKeys.signal(
+          fields.int32(), fields.int32(), Signal.CANCEL, () -> Sockets.close(channel));
       over = true;
     } else if ((code == SSL_REQUEST || code == GSS_REQUEST) && encryptionRequests.add(code)) {
       onEncryptionRequest(code == SSL_REQUEST, moreFollows);
@@ -320,8 +323,15 @@ final class Handshake extends ByteToMessageDecoder implements Client {
     port.openSessions.add(
         processId,
         new OpenSessions.Open(channel, account, session, user, database(), System.nanoTime()));
+    Consumer<Signal> onSignal =
+        signal -> {
+          switch (signal) {
+            case CANCEL -> session.cancel();
+            case TERMINATE -> Objects.requireNonNull(account).evict(OpenSessions.terminated());
+          }
+        };
     connection.greet(
-        session, processId, port.cancelKeys.register(processId, channel, session::cancel));
+        session, processId, port.cancelKeys.register(processId, user, channel, onSignal));
     channel.pipeline().addLast(connection).remove(this);
   }
 

@@ -73,11 +73,14 @@ public final class OpenSessions {
     }
     return CompletableFuture.supplyAsync(
         () -> {
-          open.account.evict(
-              new SqlException("57P01", "terminating connection due to administrator command"));
+          open.account.evict(terminated());
           return true;
         },
         open.channel.eventLoop());
+  }
+
+  static SqlException terminated() {
+    return new SqlException("57P01", "terminating connection due to administrator command");
   }
 
   private static Facts factsOf(int id, Open open) {

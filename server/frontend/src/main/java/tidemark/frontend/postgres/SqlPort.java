@@ -57,6 +57,7 @@ public final class SqlPort extends ChannelInitializer<Channel> {
   /** Lets it serve in front of PostgreSQL. Call it before the first connection. */
   public void routeWith(Routing given) {
     routing = given;
+    given.sessions = cancelKeys;
   }
 
   /** Call it on the scheduler's thread, before the first connection of this or one beside it. */

@@ -120,6 +120,7 @@ public final class Router extends RoutedSession {
         || isReplying()
         || waitingSinceNanos != 0
         || isPaused
+        || passage.signals.isSearching()
         || passage.overwrites.waitedNanos() != 0;
   }
 
@@ -278,6 +279,9 @@ public final class Router extends RoutedSession {
     }
     List<WaitingMessage> group = requests.subList(0, length);
     if (isPaused && maybePause()) {
+      return false;
+    }
+    if (passage.signals.holdsBack(group)) {
       return false;
     }
     if (passage.awaitsLog(group)) {

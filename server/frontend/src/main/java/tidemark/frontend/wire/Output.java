@@ -199,6 +199,10 @@ public final class Output {
     report('E', "FATAL", error);
   }
 
+  public void notice(SqlException notice) {
+    report('N', "NOTICE", notice);
+  }
+
   public void warning(SqlException warning) {
     report('N', "WARNING", warning);
   }

@@ -275,6 +275,9 @@ public final class LocalRun extends Run<WaitingMessage> {
   protected boolean execute(WaitingMessage query, int index) {
     state.raiseToken(sharedTs);
     if (consultation == null) {
+      if (index == 0) {
+        LongNames.announce(query.text(), this);
+      }
       return execute(planner.plan(query.text(), index, null), query, index);
     }
     takeToken(query.text().traits().givenToken);
@@ -333,6 +336,7 @@ public final class LocalRun extends Run<WaitingMessage> {
 
   @Override
   protected RoutedStatement parse(WaitingMessage request) {
+    LongNames.announce(request.text(), this);
     RoutedStatement statement = create(request);
     Planned planned = planner.plan(statement);
     if (!statement.name.isEmpty()) {

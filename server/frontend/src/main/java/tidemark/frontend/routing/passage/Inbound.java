@@ -81,6 +81,10 @@ final class Inbound {
     }
     recorder.onReply(reply);
     passage.descriptions.onReply(reply);
+    reply = passage.signals.amend(reply);
+    if (reply == null) {
+      return;
+    }
     switch (reply.type()) {
       case 'Z' -> {
         passage.onReady(reply.status(), out);

@@ -92,6 +92,7 @@ final class Outbound {
   private final ParameterReporter reporter;
   final OwnSettings ownSettings;
   final HeldSnapshot snapshot;
+  private final Signals signals;
   private final OverwriteGuard overwrites;
   private final OwnChanges ownChanges;
   private final Map<String, RoutedStatement> portals = new HashMap<>();
@@ -148,6 +149,7 @@ final class Outbound {
       Awaited<Sent> awaited,
       OwnChanges ownChanges,
       OwnSettings ownSettings,
+      Signals signals,
       OverwriteGuard overwrites) {
     this.overwrites = overwrites;
     this.ownChanges = ownChanges;
@@ -157,6 +159,7 @@ final class Outbound {
     this.awaited = awaited;
     snapshot = new HeldSnapshot(routing);
     this.ownSettings = ownSettings;
+    this.signals = signals;
   }
 
   /** PostgreSQL has answered all that was sent. */
@@ -318,6 +321,10 @@ final class Outbound {
     String update = parsed == null ? null : ownSettings.beforeParse(parsed.traits(), state);
     if (update != null) {
       runUnseen(update);
+    }
+    String check = signals.checkBefore(request);
+    if (check != null) {
+      runUnseen(check);
     }
     switch (request.type) {
       case 'Q' -> query(request, why, state);
@@ -613,6 +620,7 @@ final class Outbound {
             why.count(text, routing.tallies, routing.nowNanos());
           }
         };
+    onReply = onReply.andThen(signals.onRun());
     return new Sent(text, null, text.sql, expectsTransaction, changes, onReply, false);
   }
 

@@ -69,6 +69,7 @@ public final class Passage implements OverwriteGuard.Way {
   public final Descriptions descriptions;
   public final OverwriteGuard overwrites;
   public final RemoteTransaction transaction;
+  public final Signals signals;
   private @Nullable Conduit conduit;
   private Hold hold = Hold.CLOSED;
 
@@ -102,6 +103,7 @@ public final class Passage implements OverwriteGuard.Way {
     settlement = new Settlement(client);
     transaction = new RemoteTransaction(client.routing, settlement.writes);
     overwrites = new OverwriteGuard(client, this);
+    signals = new Signals(client, this::textOf);
     outbound =
         new Outbound(
             client.routing,
@@ -110,6 +112,7 @@ public final class Passage implements OverwriteGuard.Way {
             awaited,
             settlement.ownChanges,
             new OwnSettings(client.routing.uplink::bearings),
+            signals,
             overwrites);
     outcomes = new Outcomes(awaited, outbound, settlement);
     descriptions = new Descriptions(client.routing);
@@ -384,7 +387,7 @@ public final class Passage implements OverwriteGuard.Way {
       client.wakeSoon();
     }
     Conduit current = conduit;
-    if (current == null || settlement.holdsReplies(awaited)) {
+    if (current == null || signals.holdsReplies() || settlement.holdsReplies(awaited)) {
       return false;
     }
     maybeAnswerDoubt();

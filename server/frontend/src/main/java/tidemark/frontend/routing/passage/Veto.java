@@ -24,7 +24,10 @@ enum Veto {
   UNISSUED_TOKEN(
       "tidemark_token_was_never_issued",
       SqlState.INVALID_PARAMETER_VALUE,
-      "the token is ahead of PostgreSQL's log");
+      "the token is ahead of PostgreSQL's log"),
+  MAY_NOT_CANCEL("tidemark_may_not_cancel", "42501", "permission denied to cancel query"),
+  MAY_NOT_TERMINATE(
+      "tidemark_may_not_terminate", "42501", "permission denied to terminate process");
 
   private static final String UNKNOWN_SETTING = "42704";
 
@@ -44,11 +47,16 @@ enum Veto {
 
   /** Fails only in a transaction that has one snapshot, and gives no row. */
   String sqlAboveReadCommitted() {
+    return sqlUnless(
+        "pg_catalog.current_setting('transaction_isolation') OPERATOR(pg_catalog.~~) 'read %'");
+  }
+
+  /** Fails unless a condition holds, and gives no row. */
+  String sqlUnless(String condition) {
     return
 """
-SELECT WHERE pg_catalog.current_setting(CASE WHEN pg_catalog.current_setting('transaction_isolation') \
-OPERATOR(pg_catalog.~~) 'read %%' THEN 'transaction_isolation' ELSE '%s' END) IS NULL"""
-        .formatted(setting);
+SELECT WHERE pg_catalog.current_setting(CASE WHEN %s THEN 'transaction_isolation' ELSE '%s' END) IS NULL"""
+        .formatted(condition, setting);
   }
 
   boolean isCauseOf(FramedMessage error) {

@@ -44,6 +44,8 @@ public final class Routing extends LoopShare {
   public final RandomGenerator random;
   public final Pause pause = new Pause();
 
+  public SiteSessions sessions = SiteSessions.NONE;
+
   /** Null unless the site has a standby. */
   public @Nullable StandbyUse standby;
 

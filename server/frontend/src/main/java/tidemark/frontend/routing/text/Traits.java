@@ -65,6 +65,9 @@ public final class Traits {
   private static final Pattern ISOLATION = Pattern.compile("(?i)isolation");
   private static final int MAX_NAMES = 64;
 
+  /** No text that a site answers has room for more. */
+  private static final int MAX_LONG_NAMES = 1_024;
+
   /** Whether every statement is a query or a {@code SHOW}. It may still call what writes. */
   public boolean onlyReads = true;
 
@@ -177,6 +180,9 @@ public final class Traits {
   public final List<String> executed = new ArrayList<>(0);
 
   public final Set<String> routines = new LinkedHashSet<>(0);
+
+  /** The first of the names that PostgreSQL shortens, in the order of the text. */
+  public final List<String> longNames = new ArrayList<>(0);
 
   /** Where each {@code tidemark.use_token} starts. */
   public final List<Integer> tokenCalls = new ArrayList<>(0);
@@ -321,6 +327,11 @@ public final class Traits {
                 sql.substring(lexer.start() + 1, lexer.end() - 1).replace("\"\"", "\"");
             case STRING, NUMBER, PARAMETER, END -> "";
           };
+      if (kind != Lexer.Kind.SYMBOL
+          && token.length() > Limits.NAME_BYTES
+          && traits.longNames.size() < MAX_LONG_NAMES) {
+        traits.longNames.add(token);
+      }
       if (leading.size() < LEADING_WORDS) {
         leading.add(token);
       }

@@ -134,6 +134,11 @@ final class RawClient implements AutoCloseable {
     return socket.getPort();
   }
 
+  /** The one that it was given at login. */
+  int processId() {
+    return ByteBuffer.wrap(cancelKey).getInt();
+  }
+
   void cancel() throws IOException {
     cancelAt(port());
   }
