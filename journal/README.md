@@ -87,6 +87,7 @@ model, which had not written the code in question.
 - [Holding a read against many pending writes](pending-index.md)
 - [No read passes a write](no-read-passes-a-write.md)
 - [Leases between the caches of a site](leases-between-neighbours.md)
+- [Neighbours without leases](neighbours-without-leases.md)
 - [A migration's one slow second](a-migrations-second.md)
 - [What real applications showed](real-applications.md)
 - [The trips of requests that only read](trips-of-reading-requests.md)

@@ -1,5 +1,7 @@
 # Leases between the caches of a site
 
+This design has been [replaced](neighbours-without-leases.md).
+
 ## The problem
 
 A write waits at most 10 ms for its site's other caches to hear of it. One that was stalled, cut off or joining [never learnt that it had missed anything](bug-neighbour-missed-a-notice.md). The writer may not wait longer, so the reader has to know.

@@ -48,14 +48,15 @@ async function start(program, flags, env, ready) {
 }
 
 /**
- * The far site's load balancer. deploy/ has the same rule for nginx and HAProxy.
+ * The far site's load balancer. deploy/ has the same rules for nginx and HAProxy.
  *
  * @param {number} forwardPort
  */
 function balancer(forwardPort) {
   return createServer((request, response) => {
     const { method, headers, url: path } = request;
-    const to = method === 'GET' || method === 'HEAD' ? farPort : forwardPort;
+    const isSiteBehind = /(^|; *)tidemark_home=/.test(headers.cookie ?? '');
+    const to = (method === 'GET' || method === 'HEAD') && !isSiteBehind ? farPort : forwardPort;
     const passed = send({ host: HOST, port: to, method, path, headers }, (answer) =>
       pipeline(answer, response.writeHead(answer.statusCode ?? 502, answer.headers), () => {}),
     );

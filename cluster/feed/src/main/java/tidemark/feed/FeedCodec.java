@@ -10,8 +10,6 @@ import tidemark.feed.FeedMessage.Appointment;
 import tidemark.feed.FeedMessage.Behind;
 import tidemark.feed.FeedMessage.Contest;
 import tidemark.feed.FeedMessage.Discover;
-import tidemark.feed.FeedMessage.Enrol;
-import tidemark.feed.FeedMessage.Enrolled;
 import tidemark.feed.FeedMessage.Fetch;
 import tidemark.feed.FeedMessage.Heartbeat;
 import tidemark.feed.FeedMessage.JoinRequest;
@@ -54,8 +52,6 @@ final class FeedCodec {
   private static final int CONTEST = 14;
   private static final int COMPRESSED = 15;
   private static final int SEEN = 16;
-  private static final int ENROL = 17;
-  private static final int ENROLLED = 18;
 
   private static final int ZSTD_LEVEL = 1;
   private static final int MIN_COMPRESSED_BYTES = 200;
@@ -89,11 +85,6 @@ final class FeedCodec {
         out.varLong(m.closedTs()).varLong(m.keptAfterTs()).int64(m.homeWallMicros());
         out.list(m.rivals(), Peer::writeTo);
       }
-      case Enrol m -> writeEnrol(m, out.int8(ENROL));
-      case Enrolled m -> {
-        writeEnrol(m.request(), out.int8(ENROLLED));
-        out.list(m.rivals(), Peer::writeTo);
-      }
       case Seen m -> m.testimony().writeTo(out.int8(SEEN));
       case JoinRequest m -> m.testimony().writeTo(out.int8(JOIN_REQUEST));
       case Joined m -> {
@@ -107,6 +98,7 @@ final class FeedCodec {
         m.epochs().writeTo(out.int8(PIECE));
         out.int8(m.partition()).varLong(m.requestId());
         m.frame().writeTo(out);
+        out.bool(m.isToSoleRelay());
       }
       case NoPiece m -> {
         out.int8(NO_PIECE).uuid(m.epoch()).int8(m.partition()).varLong(m.requestId());
@@ -173,14 +165,13 @@ final class FeedCodec {
               in.varLong(),
               in.int64(),
               in.list(Peer::readFrom));
-      case ENROL -> readEnrol(in);
-      case ENROLLED -> new Enrolled(readEnrol(in), in.list(Peer::readFrom));
       case SEEN -> new Seen(Testimony.readFrom(in));
       case JOIN_REQUEST -> new JoinRequest(Testimony.readFrom(in));
       case JOINED -> new Joined(in.varLong(), in.bytes(), History.readFrom(in));
       case FETCH -> readFetch(in);
       case PIECE ->
-          new Piece(Epochs.readFrom(in), readPartition(in), in.varLong(), Frame.readFrom(in));
+          new Piece(
+              Epochs.readFrom(in), readPartition(in), in.varLong(), Frame.readFrom(in), in.bool());
       case NO_PIECE -> new NoPiece(in.uuid(), readPartition(in), in.varLong(), in.oneOf(REASONS));
       case HEARTBEAT ->
           new Heartbeat(
@@ -206,15 +197,6 @@ final class FeedCodec {
     }
   }
 
-  private static void writeEnrol(Enrol request, ByteWriter out) {
-    request.cache().writeTo(out);
-    out.int64(request.incarnation()).varLong(request.sentNanos());
-  }
-
-  private static Enrol readEnrol(ByteReader in) {
-    return new Enrol(Peer.readFrom(in), in.int64(), in.varLong());
-  }
-
   private static Fetch readFetch(ByteReader in) {
     Fetch fetch = new Fetch(in.uuid(), readPartition(in), in.varLong(), in.varLong(), in.varLong());
     if (fetch.afterTs() < 0 || fetch.throughTs() <= fetch.afterTs()) {
@@ -235,7 +217,6 @@ final class FeedCodec {
     Progress progress = status.progress();
     out.uuid(progress.epoch()).varLong(progress.positionTs());
     out.list(progress.behind(), (each, to) -> to.int8(each.partition()).varLong(each.watermark()));
-    out.list(status.rivals(), Peer::writeTo);
     Proof proof = status.proof();
     out.bool(proof != null);
     if (proof != null) {
@@ -250,7 +231,6 @@ final class FeedCodec {
     return new Status(
         new Progress(
             in.uuid(), in.varLong(), in.list(from -> new Behind(from.int8(), from.varLong()))),
-        in.list(Peer::readFrom),
         in.bool()
             ? new Proof(
                 in.int64(),

@@ -42,7 +42,7 @@ sealed interface FeedMessage {
 
   /**
    * The leader committed {@code closedTs} after the probe arrived, which was at {@code
-   * homeWallMicros} by its wall clock. Rivals relay the same site, or are on the {@link Roll}.
+   * homeWallMicros} by its wall clock. Rivals relay the same site.
    */
   record Answer(
       long term,
@@ -53,12 +53,6 @@ sealed interface FeedMessage {
       long homeWallMicros,
       List<Peer> rivals)
       implements FeedMessage {}
-
-  /** A cache that gets no proofs, and follows no relay, asks to be on the {@link Roll}. */
-  record Enrol(Peer cache, long incarnation, long sentNanos) implements FeedMessage {}
-
-  /** The leader has put it there, or its relay. Rivals are the relays that do get proofs. */
-  record Enrolled(Enrol request, List<Peer> rivals) implements FeedMessage {}
 
   /** A cache that has no proof, and may be no relay, tells home what it has seen. */
   record Seen(Testimony testimony) implements FeedMessage {}
@@ -71,8 +65,18 @@ sealed interface FeedMessage {
   record Fetch(UUID epoch, int partition, long requestId, long afterTs, long throughTs)
       implements FeedMessage {}
 
-  /** A stretch of the log, or of one partition's rows. It may be more or less than was asked. */
-  record Piece(Epochs epochs, int partition, long requestId, Frame frame) implements FeedMessage {}
+  /**
+   * A stretch of the log, or of one partition's rows. It may be more or less than was asked.
+   *
+   * @param isToSoleRelay whether home vouches that any proof below the frame's end which is still
+   *     good in the site has come through the relay that it sent this to
+   */
+  record Piece(Epochs epochs, int partition, long requestId, Frame frame, boolean isToSoleRelay)
+      implements FeedMessage {
+    Piece(Epochs epochs, int partition, long requestId, Frame frame) {
+      this(epochs, partition, requestId, frame, false);
+    }
+  }
 
   record NoPiece(UUID epoch, int partition, long requestId, Reason reason) implements FeedMessage {}
 
@@ -91,8 +95,7 @@ sealed interface FeedMessage {
       implements FeedMessage {}
 
   /** The relay is alive, and has got this far. */
-  record Status(Progress progress, List<Peer> rivals, @Nullable Proof proof)
-      implements FeedMessage {}
+  record Status(Progress progress, @Nullable Proof proof) implements FeedMessage {}
 
   /** The members of a site: the relay, then the others in the order in which they came. */
   record View(long term, long version, List<Peer> members) implements FeedMessage {}

@@ -2,7 +2,6 @@ package tidemark.feed;
 
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
@@ -19,8 +18,6 @@ import tidemark.core.Scheduler;
 import tidemark.feed.FeedMessage.Answer;
 import tidemark.feed.FeedMessage.Appointment;
 import tidemark.feed.FeedMessage.Discover;
-import tidemark.feed.FeedMessage.Enrol;
-import tidemark.feed.FeedMessage.Enrolled;
 import tidemark.feed.FeedMessage.Fetch;
 import tidemark.feed.FeedMessage.JoinRequest;
 import tidemark.feed.FeedMessage.Joined;
@@ -61,7 +58,6 @@ public final class FeedServer {
   final SequencedSet<LogMark> recentMarks = new LinkedHashSet<>();
 
   private final Leases leases;
-  private final Roll roll;
   private final LogShaper shaper;
   private final LiveStream live;
   private final LogServer log;
@@ -83,7 +79,6 @@ public final class FeedServer {
     this.database = database;
     outbox = new Outbox(network);
     leases = new Leases(scheduler);
-    roll = new Roll(scheduler, outbox, database, leases);
     shaper = new LogShaper(scheduler, network, database, metrics, limits);
     Departures<LogServer.Sent> departures =
         new Departures<>(scheduler, network, DEPARTURES_PERIOD_NANOS, _ -> {});
@@ -115,11 +110,6 @@ public final class FeedServer {
    */
   public void watchForSetBack(Consumer<String> listener) {
     onSetBack = listener;
-  }
-
-  /** Names the home nodes, so that a cache which reaches any of them is known to all. */
-  public void shareRollWith(List<Peer> homeNodes) {
-    roll.shareWith(homeNodes);
   }
 
   public FeedFault fault(String site) {
@@ -158,14 +148,7 @@ public final class FeedServer {
   }
 
   private void onMessage(Peer from, byte[] bytes) {
-    switch (FeedCodec.decode(bytes)) {
-      case Enrol request -> roll.onEnrol(from, request);
-      case Enrolled answer -> roll.onEnrolled(from, answer);
-      case FeedMessage message -> onLogMessage(from, message);
-    }
-  }
-
-  private void onLogMessage(Peer from, FeedMessage message) {
+    FeedMessage message = FeedCodec.decode(bytes);
     History history = database.history();
     if (history == null) {
       return;
@@ -295,6 +278,7 @@ public final class FeedServer {
         && shaper.onProgress(relay, probe.positionTs())) {
       log.reshapeQueued(relay.site());
     }
+    leases.onProof(relay, epochs.current());
     live.hurry(relay.site());
     if (fault(relay.site()).unproved()) {
       return;
@@ -308,6 +292,6 @@ public final class FeedServer {
             closedTs,
             database.keptAfterTs(),
             arrivalMicros,
-            roll.rivals(relay)));
+            leases.rivals(relay)));
   }
 }

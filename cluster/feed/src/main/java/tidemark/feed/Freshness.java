@@ -5,6 +5,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import tidemark.feed.FeedMessage.Proof;
+import tidemark.origin.Read;
 import tidemark.protocol.Branch;
 import tidemark.protocol.ProbeClock;
 
@@ -14,6 +15,9 @@ import tidemark.protocol.ProbeClock;
  * ProbeClock}. Home's clock can make a proof older, but never younger.
  */
 final class Freshness {
+  /** No proof serves a read for this long after its probe was sent, even by a slower clock. */
+  static final long LIFE_NANOS = Read.MAX_STALENESS_NANOS * 11 / 10;
+
   /** Enough for the longest staleness bound plus the longest that a read waits. */
   private static final int CAPACITY = 256;
 

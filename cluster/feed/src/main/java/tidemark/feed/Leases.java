@@ -4,9 +4,11 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.net.Peer;
+import tidemark.origin.Epochs;
 
 /** The relays that have probed lately. One that stops probing is forgotten. */
 final class Leases {
@@ -18,6 +20,12 @@ final class Leases {
 
   private final Scheduler scheduler;
   private final Map<String, Lease> byName = new LinkedHashMap<>();
+
+  /** When each relay was last given a proof, for as long as that may be good. */
+  private final Map<Peer, Long> provedNanos = new LinkedHashMap<>();
+
+  private UUID provingEpoch = Epochs.NO_EPOCH;
+  private long provingSinceNanos;
 
   Leases(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -53,6 +61,27 @@ final class Leases {
         .limit(MAX_RIVALS)
         .map(Lease::relay)
         .toList();
+  }
+
+  void onProof(Peer relay, UUID epoch) {
+    long nowNanos = scheduler.nowNanos();
+    if (!epoch.equals(provingEpoch)) {
+      provingEpoch = epoch;
+      provingSinceNanos = nowNanos;
+    }
+    provedNanos.values().removeIf(nanos -> nowNanos - nanos > Freshness.LIFE_NANOS);
+    provedNanos.put(relay, nowNanos);
+  }
+
+  /**
+   * Whether no other relay of its site has been given a proof that may still be good. A new leader
+   * cannot tell, until the last one's proofs have run out.
+   */
+  boolean isSole(Peer relay, UUID epoch) {
+    return epoch.equals(provingEpoch)
+        && scheduler.nowNanos() - provingSinceNanos > Freshness.LIFE_NANOS
+        && provedNanos.keySet().stream()
+            .noneMatch(other -> other.site().equals(relay.site()) && !other.equals(relay));
   }
 
   List<Peer> streaming() {

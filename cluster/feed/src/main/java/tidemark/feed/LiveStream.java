@@ -42,7 +42,7 @@ final class LiveStream {
   /** A larger frame is not pushed into a full link. Its relay sees the gap, and fetches it. */
   private static final int MAX_FRAME_BYTES = 2 << 20;
 
-  private record Packed(Frame frame, byte[] message) {}
+  private record Packed(Frame frame, boolean isToSoleRelay, byte[] message) {}
 
   private final Scheduler scheduler;
   private final Network network;
@@ -97,10 +97,11 @@ final class LiveStream {
   }
 
   /** Frames are equal only if they share their array, and then they are of one epoch. */
-  private byte[] messageOf(Epochs epochs, Frame frame) {
-    if (packed == null || !packed.frame.equals(frame)) {
-      Piece piece = new Piece(epochs, FeedMessage.WHOLE_LOG, FeedMessage.PUSHED, frame);
-      packed = new Packed(frame, FeedCodec.encodeCompressed(piece));
+  private byte[] messageOf(Epochs epochs, Frame frame, boolean isToSoleRelay) {
+    if (packed == null || !packed.frame.equals(frame) || packed.isToSoleRelay != isToSoleRelay) {
+      Piece piece =
+          new Piece(epochs, FeedMessage.WHOLE_LOG, FeedMessage.PUSHED, frame, isToSoleRelay);
+      packed = new Packed(frame, isToSoleRelay, FeedCodec.encodeCompressed(piece));
     }
     // The network tells messages apart by their arrays, and one site may have its own taken back.
     return packed.message.clone();
@@ -188,8 +189,9 @@ final class LiveStream {
       ended = relays.isEmpty();
       FeedFault fault = faults.apply(site);
       if (!ended && !fault.stalled()) {
+        boolean isSole = relays.stream().allMatch(each -> leases.isSole(each, epochs.current()));
         byte[] message =
-            messageOf(epochs, shaper.shaped(site, frame).withholding(fault.withheld()));
+            messageOf(epochs, shaper.shaped(site, frame).withholding(fault.withheld()), isSole);
         Fetch stretch =
             new Fetch(
                 epochs.current(),

@@ -13,8 +13,6 @@ import tidemark.feed.FeedMessage.Answer;
 import tidemark.feed.FeedMessage.Appointment;
 import tidemark.feed.FeedMessage.Contest;
 import tidemark.feed.FeedMessage.Discover;
-import tidemark.feed.FeedMessage.Enrol;
-import tidemark.feed.FeedMessage.Enrolled;
 import tidemark.feed.FeedMessage.Heartbeat;
 import tidemark.feed.FeedMessage.Leave;
 import tidemark.feed.FeedMessage.Progress;
@@ -88,15 +86,13 @@ final class Membership {
   private final RandomGenerator random;
   private final long incarnation;
   private final SilenceLimit patience = new SilenceLimit();
-  private @Nullable Peer followed;
-  private @Nullable Relay duty;
+  private volatile @Nullable Peer followed;
+  private volatile @Nullable Relay duty;
   private String suspect = "";
   private View view;
   private int place;
   private List<Peer> members;
   private List<Peer> children = List.of();
-  private volatile List<Peer> rivals = List.of();
-  private volatile long enrolledNanos = Long.MIN_VALUE;
   private boolean hasRetired;
   private long tick;
   private int silentTicks;
@@ -132,13 +128,9 @@ final class Membership {
     return members;
   }
 
-  List<Peer> rivals() {
-    return rivals;
-  }
-
-  /** When, by the probe clock, it last asked for a place on the {@link Roll} and got one. */
-  long enrolledNanos() {
-    return enrolledNanos;
+  /** Null unless this node is the relay. Any thread may ask. */
+  @Nullable Relay duty() {
+    return duty;
   }
 
   /** Those to which this node passes the log. */
@@ -175,7 +167,6 @@ final class Membership {
     } else if (tick % DISCOVER_TICKS == 0) {
       discover();
     }
-    maybeEnrol();
     tick++;
   }
 
@@ -183,14 +174,11 @@ final class Membership {
     if (hasRetired) {
       return;
     }
-    if (!(message instanceof Answer
-        || message instanceof Appointment
-        || message instanceof Enrolled)) {
+    if (!(message instanceof Answer || message instanceof Appointment)) {
       patience.onHeard(from.name());
     }
     switch (message) {
       case Appointment appointment -> onAppointment(appointment.relay());
-      case Enrolled answer -> onEnrolled(answer);
       case View announced -> onView(from, announced);
       case Status status -> onStatus(from, status);
       case Redirect redirect -> {
@@ -279,32 +267,6 @@ final class Membership {
     host.route().replicas().forEach(replica -> outbox.sendLive(replica, discover));
   }
 
-  private boolean lacksProofs() {
-    return host.route().silenceNanos() > SILENT_TICKS * TICK_NANOS;
-  }
-
-  private void maybeEnrol() {
-    if (followed == null && tick >= SILENT_TICKS && tick % DISCOVER_TICKS == 0 && lacksProofs()) {
-      Enrol request = new Enrol(outbox.self(), incarnation, host.probeClockNanos());
-      host.route().replicas().forEach(replica -> outbox.sendLive(replica, request));
-    }
-  }
-
-  private void onEnrolled(Enrolled answer) {
-    Enrol request = answer.request();
-    if (request.incarnation() != incarnation || request.sentNanos() <= enrolledNanos) {
-      return;
-    }
-    // One that comes late knows less of the site than the proof that has overtaken it.
-    if (lacksProofs()) {
-      rivals = answer.rivals();
-    }
-    enrolledNanos = request.sentNanos();
-    if (duty != null) {
-      duty.onEnrolled(answer);
-    }
-  }
-
   private void onAppointment(Peer relay) {
     if (followed != null) {
       if (unprovedTicks >= SILENT_TICKS) {
@@ -322,9 +284,6 @@ final class Membership {
   }
 
   private void onStatus(Peer from, Status status) {
-    if (status.proof() != null && follows(from)) {
-      rivals = status.rivals();
-    }
     // Any node of the site may bring a proof. Home holds each site to those that it gave that site.
     boolean proved =
         status.proof() != null
@@ -444,11 +403,6 @@ final class Membership {
     @Override
     public void onProof(Proof proof) {
       host.onProof(proof);
-    }
-
-    @Override
-    public void onRivals(List<Peer> named) {
-      rivals = named;
     }
 
     @Override

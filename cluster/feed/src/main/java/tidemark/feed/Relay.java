@@ -12,9 +12,8 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.Scheduler;
 import tidemark.feed.FeedMessage.Answer;
 import tidemark.feed.FeedMessage.Contest;
-import tidemark.feed.FeedMessage.Enrol;
-import tidemark.feed.FeedMessage.Enrolled;
 import tidemark.feed.FeedMessage.Heartbeat;
+import tidemark.feed.FeedMessage.Piece;
 import tidemark.feed.FeedMessage.Probe;
 import tidemark.feed.FeedMessage.Progress;
 import tidemark.feed.FeedMessage.Proof;
@@ -22,6 +21,7 @@ import tidemark.feed.FeedMessage.Redirect;
 import tidemark.feed.FeedMessage.Status;
 import tidemark.feed.FeedMessage.View;
 import tidemark.net.Peer;
+import tidemark.net.SiteRelay;
 import tidemark.origin.LogMark;
 import tidemark.protocol.HomeRoute;
 
@@ -37,6 +37,9 @@ final class Relay {
 
   /** A member that has been sent nothing for this long gets a status even without a proof. */
   private static final int STATUS_TICKS = 3;
+
+  /** A pause counts as one tick, so this errs long. */
+  private static final long PROOF_TICKS = Freshness.LIFE_NANOS / Membership.TICK_NANOS;
 
   private static final int MAX_PROBES_UNANSWERED = 100;
   private static final int MAX_MEMBERS = 4096;
@@ -56,8 +59,6 @@ final class Relay {
     Heartbeat heartbeat();
 
     void onProof(Proof proof);
-
-    void onRivals(List<Peer> rivals);
 
     void onView(View view);
   }
@@ -87,6 +88,12 @@ final class Relay {
   private final Map<String, Member> members = new LinkedHashMap<>();
   private final ArrayDeque<SentProbe> unanswered = new ArrayDeque<>();
   private Map<String, Heartbeat> unsent = new LinkedHashMap<>();
+
+  /** When each cache sent its last heartbeat, for as long as a proof for that may be good. */
+  private final Map<Peer, Long> heartbeatTicks = new LinkedHashMap<>();
+
+  private volatile List<Peer> proofHolders = List.of();
+  private volatile long soleThroughTs;
   private long tick;
   private long answeredTick;
   private boolean leaderKnown;
@@ -117,6 +124,9 @@ final class Relay {
 
   void tick() {
     tick++;
+    if (heartbeatTicks.values().removeIf(heardTick -> tick - heardTick > PROOF_TICKS)) {
+      proofHolders = List.copyOf(heartbeatTicks.keySet());
+    }
     for (Member member : List.copyOf(members.values())) {
       if (tick - member.heardTick > patience.ticks()) {
         drop(member.peer, member.following ? "it is silent" : "it does not follow this relay");
@@ -145,12 +155,15 @@ final class Relay {
     member.peer = from;
     member.heardTick = tick;
     member.following = true;
+    if (heartbeatTicks.put(from, tick) == null) {
+      proofHolders = List.copyOf(heartbeatTicks.keySet());
+    }
     unsent.put(from.name(), heartbeat);
     if (!viewChanged && (heartbeat.viewTerm() != term || heartbeat.viewVersion() != viewVersion)) {
       sendView(member);
     }
     if (tick - member.toldTick >= STATUS_TICKS) {
-      tell(member, new Status(host.progress(), List.of(), null));
+      tell(member, new Status(host.progress(), null));
     }
   }
 
@@ -185,7 +198,6 @@ final class Relay {
     answeredTick = tick;
     leaderKnown = true;
     List<Peer> rivals = answer.rivals().stream().filter(rival -> !isFollower(rival)).toList();
-    host.onRivals(rivals);
     Progress progress = host.progress();
     served.forEach(
         (name, heartbeat) -> {
@@ -201,7 +213,7 @@ final class Relay {
                   roundTripNanos);
           Member member = members.get(name);
           if (member != null) {
-            tell(member, new Status(progress, rivals, proof));
+            tell(member, new Status(progress, proof));
           } else if (name.equals(outbox.self().name())) {
             host.onProof(proof);
           }
@@ -209,23 +221,21 @@ final class Relay {
     rivals.forEach(this::challenge);
   }
 
-  /** Home's word holds for the members too, as of their last heartbeats before the request. */
-  void onEnrolled(Enrolled answer) {
-    Map<String, Heartbeat> earlier = new LinkedHashMap<>();
-    for (SentProbe probe : unanswered) {
-      Heartbeat own = probe.heartbeats.get(outbox.self().name());
-      if (own != null && own.sentNanos() <= answer.request().sentNanos()) {
-        earlier.putAll(probe.heartbeats);
-      }
+  /** Takes a piece of the log. Proofs of this node's earlier terms have to run out first. */
+  void onPiece(Piece piece) {
+    if (piece.requestId() == FeedMessage.PUSHED) {
+      soleThroughTs = piece.isToSoleRelay() && tick > PROOF_TICKS ? piece.frame().closedTs() : 0;
     }
-    earlier.forEach(
-        (name, heartbeat) -> {
-          Member member = members.get(name);
-          if (member != null) {
-            Enrol request = new Enrol(member.peer, heartbeat.incarnation(), heartbeat.sentNanos());
-            outbox.sendLive(member.peer, new Enrolled(request, answer.rivals()));
-          }
-        });
+  }
+
+  /** See {@link SiteRelay#proofHolders}. Any thread may ask. */
+  List<Peer> proofHolders() {
+    return proofHolders;
+  }
+
+  /** See {@link SiteRelay#knowsAllProofsBelow}. Any thread may ask. */
+  boolean knowsAllProofsBelow(long ts) {
+    return ts <= soleThroughTs;
   }
 
   private boolean isFollower(Peer peer) {

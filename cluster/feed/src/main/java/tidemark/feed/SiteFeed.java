@@ -25,6 +25,7 @@ import tidemark.feed.Reassembly.Gap;
 import tidemark.log.Frame;
 import tidemark.net.Network;
 import tidemark.net.Peer;
+import tidemark.net.SiteRelay;
 import tidemark.origin.Epochs;
 import tidemark.origin.History;
 import tidemark.origin.Read;
@@ -41,7 +42,7 @@ import tidemark.sql.catalog.Catalog;
  * A cache's end of the log. {@link Membership} finds the relay, whose proofs feed {@link Freshness}
  * and name the history to join; a {@link JoinedLog} follows that history until it must be given up.
  */
-public final class SiteFeed implements Feed {
+public final class SiteFeed implements Feed, SiteRelay {
   private static final Logger LOG = LoggerFactory.getLogger(SiteFeed.class);
   private static final long JOIN_RETRY_NANOS = 300 * Scheduler.MILLIS;
 
@@ -189,7 +190,7 @@ public final class SiteFeed implements Feed {
     return membership.isRelay();
   }
 
-  /** The site's relay, as far as this node knows. */
+  @Override
   public @Nullable Peer relay() {
     return isRelay() ? network.self() : membership.followed();
   }
@@ -210,19 +211,16 @@ public final class SiteFeed implements Feed {
     return membership.members();
   }
 
-  /**
-   * The relays of the site's other parts, if it was split at the last proof. Any thread may ask.
-   */
-  public List<Peer> rivals() {
-    return membership.rivals();
+  @Override
+  public List<Peer> proofHolders() {
+    Relay duty = membership.duty();
+    return duty == null ? List.of() : duty.proofHolders();
   }
 
-  /**
-   * Whether home has promised, since a time, to name this cache or its relay to the rest of the
-   * site. Only a cache that gets no proofs asks for that. Any thread may call it.
-   */
-  public boolean isEnrolledSince(long nanos) {
-    return membership.enrolledNanos() >= probeClock.at(nanos);
+  @Override
+  public boolean knowsAllProofsBelow(long ts) {
+    Relay duty = membership.duty();
+    return duty != null && duty.knowsAllProofsBelow(ts);
   }
 
   @Override
@@ -315,6 +313,10 @@ public final class SiteFeed implements Feed {
       case Joined joined -> onJoined(joined);
       case Piece piece -> {
         counters.receivedBytes().add(bytes.length);
+        Relay duty = membership.duty();
+        if (duty != null) {
+          duty.onPiece(piece);
+        }
         if (log != null) {
           log.onPiece(piece);
         }
@@ -480,7 +482,10 @@ public final class SiteFeed implements Feed {
     public void fanOut(Piece piece) {
       List<Peer> children = membership.children();
       if (!children.isEmpty()) {
-        byte[] message = FeedCodec.encode(piece);
+        // Home's word about the relay is for this node alone.
+        Piece passed =
+            new Piece(piece.epochs(), piece.partition(), piece.requestId(), piece.frame());
+        byte[] message = FeedCodec.encode(passed);
         children.forEach(child -> outbox.sendLive(child, message));
       }
     }

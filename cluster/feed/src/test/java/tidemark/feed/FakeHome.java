@@ -67,7 +67,6 @@ final class FakeHome {
     for (int i = 0; i < 3; i++) {
       replicas.add(new Replica(i, limits));
     }
-    replicas.forEach(replica -> replica.server.shareRollWith(peers()));
     commit();
   }
 

@@ -7,7 +7,7 @@ public record FadingToken(long ts, long atNanos) {
   public static final FadingToken NONE = new FadingToken(0, 0);
 
   /** By then the bound on staleness covers the write, which PostgreSQL may even have lost. */
-  static final long USEFUL_NANOS = 3 * Scheduler.SECONDS;
+  private static final long USEFUL_NANOS = 3 * Scheduler.SECONDS;
 
   public long usefulTs(long nowNanos) {
     return nowNanos - atNanos < USEFUL_NANOS ? ts : 0;

@@ -29,16 +29,14 @@ public interface Network {
     POSTGRES_REPLY,
     /** Figures of statements, between the nodes of a site. */
     QUERIES,
-    /** Writes that have just been confirmed, between the nodes of a site. */
+    /** Writes that have just been confirmed, between a site's relay and its other caches. */
     WRITES,
     /** HTTP requests for the application at home. */
     APP,
     /** Its responses. */
     APP_REPLY,
-    /** Tokens that every read must reflect, between the caches of a site. */
+    /** Tokens that every read must reflect, between a site's relay and its other caches. */
     FLOORS,
-    /** Assurances that no write has gone unheard, between the caches of a site. */
-    LEASES,
     /** Cancel requests that have reached another node of the site than their connection's. */
     CANCELS,
     /** The names of the time zones that a node has used, for the home nodes. */

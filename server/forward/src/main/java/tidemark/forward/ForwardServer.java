@@ -46,7 +46,7 @@ public final class ForwardServer implements AutoCloseable {
       Metrics metrics)
       throws IOException {
     ForwardPort.Floors handedBack =
-        (token, then) -> floors.raise(token, () -> thread.execute(then));
+        (token, then) -> floors.raise(token, reach -> thread.execute(() -> then.accept(reach)));
     port =
         thread.call(
             () ->

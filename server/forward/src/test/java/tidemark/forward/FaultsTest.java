@@ -30,7 +30,7 @@ class FaultsTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void noRequestRunsTwiceAndNoReadMissesOneThatWasAnswered(long seed) {
+  void noRequestRunsTwiceAndNoReadMissesOneWhoseUserStaysInTheSite(long seed) {
     Run run = new Run(new ForwardWorld(seed));
     List<Wire> clients = new ArrayList<>();
     for (int id = 0; id < REQUESTS; id++) {
@@ -95,19 +95,14 @@ class FaultsTest {
           .setWeather(new Weather(0, 0, 0.1, 0), new Weather(0.05, 0.02, 0.2, 30 * MILLIS));
     }
 
-    /** It commits before its head, and again before its last byte. */
+    /** It commits before its head, and sends its body a while later. */
     private void serve(Wire call, String text) {
       Matcher request = REQUEST.matcher(text);
       if (request.lookingAt()) {
         int id = Integer.parseInt(request.group(1));
         assertThat(commits.put(id, commit())).as("an earlier run of %d", id).isNull();
         call.send("HTTP/1.1 200 OK|Commit: %d|Content-Length: 2||".formatted(site.commits));
-        site.world.after(
-            random.nextLong(60 * MILLIS),
-            () -> {
-              commits.put(id, commit());
-              call.send("ok");
-            });
+        site.world.after(random.nextLong(60 * MILLIS), () -> call.send("ok"));
       }
     }
 
@@ -120,9 +115,7 @@ class FaultsTest {
       Wire client = anyCache().connect().send("POST /%d HTTP/1.1|Host: a||".formatted(id));
       client.onText =
           text -> {
-            if (text.equals("ok")) {
-              expectEverywhere(Objects.requireNonNull(commits.get(id)));
-            } else if (text.startsWith("HTTP/1.1 200")) {
+            if (text.startsWith("HTTP/1.1 200") && !text.contains("tidemark_home")) {
               expectEverywhere(Long.parseLong(text.replaceAll("(?s).*Commit: (\\d+).*", "$1")));
             }
           };
@@ -159,13 +152,18 @@ class FaultsTest {
         case 2 -> pause(cacheNode, nanos);
         case 3 -> pause(gatewayNode, nanos);
         case 4 -> site.world.after(nanos, site.world.links().cutSite("eu"));
-        default -> anyCache().lagNanos = nanos;
+        default -> lag(anyCache(), nanos);
       }
     }
 
     private static String kill(SimNode node) {
       node.kill();
       return node.self().name();
+    }
+
+    private void lag(ForwardWorld.Cache cache, long nanos) {
+      cache.lagNanos = nanos;
+      site.world.after(nanos, () -> cache.lagNanos = 4 * MILLIS);
     }
 
     private void pause(SimNode node, long nanos) {

@@ -10,18 +10,21 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
-import tidemark.forward.floor.Floor;
 import tidemark.forward.floor.SiteFloors;
 import tidemark.forward.home.AppGateway;
 import tidemark.forward.home.AppSockets;
 import tidemark.forward.site.ForwardPort;
-import tidemark.net.NeighbourLease;
+import tidemark.net.FadingToken;
 import tidemark.net.Peer;
+import tidemark.testkit.FixedRelay;
 import tidemark.testkit.Links;
 import tidemark.testkit.SimNode;
 import tidemark.testkit.World;
 
-/** Two gateways and a site of three caches. A token is the count of the database's commits. */
+/**
+ * Two gateways and a site of three caches, of which the first is the relay. A token is the count of
+ * the database's commits.
+ */
 final class ForwardWorld {
   static final long ROUND_TRIP_NANOS = 100 * MILLIS;
 
@@ -35,6 +38,7 @@ final class ForwardWorld {
   Consumer<Wire> application = _ -> {};
   boolean isApplicationUp = true;
   boolean givesTokens = true;
+  boolean hasOneRelay = true;
   long commits = 1;
 
   ForwardWorld(long seed) {
@@ -101,38 +105,29 @@ final class ForwardWorld {
 
   final class Cache {
     final SimNode node;
-    final Floor floor;
-    final NeighbourLease lease;
     final ForwardPort port;
-    boolean isMember = true;
+    FadingToken floor = FadingToken.NONE;
     long lagNanos = 4 * MILLIS;
     final long joinedTs = commits;
     long logTs = commits;
 
     Cache(String name) {
       node = world.start(name, "eu");
-      floor = new Floor(node);
-      lease = new NeighbourLease(node, node, this::neighbours, name.hashCode());
       SiteFloors floors =
           new SiteFloors(
               node,
               node,
-              this::neighbours,
+              new FixedRelay(node.self(), this::peers, () -> hasOneRelay),
               token -> token <= logTs,
-              floor,
-              lease::number,
+              token -> floor = floor.raised(token, node.nowNanos()),
               world.newRandom(),
               Metrics.NONE);
-      floors.announce();
       List<Peer> home = gateways.stream().map(each -> each.node.self()).toList();
       port = new ForwardPort(node, node, home, floors::raise, world.newRandom(), Metrics.NONE);
     }
 
-    private List<Peer> neighbours() {
-      return caches.stream()
-          .filter(other -> !equals(other) && other.isMember)
-          .map(other -> other.node.self())
-          .toList();
+    private List<Peer> peers() {
+      return caches.stream().map(cache -> cache.node.self()).toList();
     }
 
     private void sendLog(long token) {
@@ -147,22 +142,7 @@ final class ForwardWorld {
 
     /** Gives the floor that a read finds which is sent now. */
     void read(LongConsumer then) {
-      node.execute(() -> readAsOf(node.nowNanos(), then));
-    }
-
-    /** The same for one that first waits for its lease, as a session's does. */
-    void readUnderLease(LongConsumer then) {
-      lease.await(
-          node.nowNanos(),
-          () -> read(token -> then.accept(Math.max(token, lease.floorAt(node.nowNanos())))));
-    }
-
-    private void readAsOf(long arrivalNanos, LongConsumer then) {
-      if (floor.mayHaveMissedWord(arrivalNanos)) {
-        node.schedule(MILLIS, () -> readAsOf(arrivalNanos, then));
-      } else {
-        then.accept(floor.at(arrivalNanos));
-      }
+      node.execute(() -> then.accept(floor.usefulTs(node.nowNanos())));
     }
   }
 }

@@ -6,16 +6,14 @@ import static tidemark.core.Scheduler.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.net.Peer;
 
 /** When a response leaves, and what the site's reads must then reflect. */
 class HoldTest {
   private static final String POST = "POST / HTTP/1.1|Host: a||";
   private static final String OK = "HTTP/1.1 200 OK|Content-Length: 2||ok";
+  private static final String HOME_COOKIE = "|Set-Cookie: tidemark_home=1; Max-Age=3; ";
 
   private final ForwardWorld site = new ForwardWorld(1);
   private final ForwardWorld.Cache neighbour = site.caches.getLast();
@@ -48,55 +46,55 @@ class HoldTest {
 
     readEverywhere();
     assertThat(floors).containsExactly(2L, 2L, 2L);
-    assertThat(client.text()).contains("|Set-Cookie: tidemark_token=2; ");
+    assertThat(client.text())
+        .contains("|Set-Cookie: tidemark_token=2; ")
+        .doesNotContain(HOME_COOKIE);
   }
 
   @Test
-  void aLateLogHoldsUpReadsInThePlaceOfTheResponse() {
-    neighbour.lagNanos = SECONDS;
+  void aFloorEndsOnceTheBoundOnStalenessCoversItsWrite() {
+    heldNanos(OK, "ok");
 
-    assertThat(heldNanos(OK, "ok")).isBetween(30 * MILLIS, 32 * MILLIS);
-
-    readEverywhere();
-    assertThat(floors).containsExactly(2L, 2L, 2L);
     site.run(3 * SECONDS);
     readEverywhere();
     assertThat(floors).containsExactly(0L, 0L, 0L);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aPausedCacheIsNotWaitedForAndHearsOfTheWriteBeforeItsNextRead(boolean isStillMember) {
-    neighbour.node.pause();
-    neighbour.isMember = isStillMember;
-    site.run(SECONDS);
-
-    assertThat(heldNanos(OK, "ok")).isBetween(50 * MILLIS, 52 * MILLIS);
-
-    readEverywhere();
-    neighbour.node.resume();
-    site.run(10 * MILLIS);
-    assertThat(floors).containsExactly(2L, 2L, 2L);
+  private void assertUserIsSentHome() {
+    assertThat(heldNanos(OK, "ok")).isBetween(30 * MILLIS, 32 * MILLIS);
+    assertThat(client.text()).contains(HOME_COOKIE);
   }
 
   @Test
-  void aCacheThatIsCutOffFromItsNeighboursShowsTheWriteOrNothing() {
+  void aLateLogSendsTheUserHomeAndHoldsUpNoRead() {
+    neighbour.lagNanos = SECONDS;
+
+    assertUserIsSentHome();
+
+    readEverywhere();
+    assertThat(floors).containsExactly(2L, 2L, 0L);
+  }
+
+  @Test
+  void aPausedCacheSendsTheUserHome() {
+    neighbour.node.pause();
+
+    assertUserIsSentHome();
+  }
+
+  @Test
+  void aCacheThatIsCutOffFromItsRelaySendsTheUserHome() {
     Peer cut = neighbour.node.self();
-    neighbour.lease.renew();
-    site.run(MILLIS);
-    AtomicBoolean isCut = new AtomicBoolean(true);
-    var _ =
-        site.world.links().cut((from, to) -> isCut.get() && (from.equals(cut) || to.equals(cut)));
+    var _ = site.world.links().cut((from, to) -> from.equals(cut) || to.equals(cut));
 
-    heldNanos(OK, "ok");
+    assertUserIsSentHome();
+  }
 
-    neighbour.readUnderLease(floors::add);
-    site.run(SECONDS);
-    assertThat(floors).isEmpty();
+  @Test
+  void aSecondRelaySendsTheUserHome() {
+    site.hasOneRelay = false;
 
-    isCut.set(false);
-    site.run(100 * MILLIS);
-    assertThat(floors).containsExactly(2L);
+    assertUserIsSentHome();
   }
 
   @Test
@@ -124,6 +122,7 @@ class HoldTest {
   void anErrorCoversWhatTheApplicationCommittedBeforeItFailed() {
     heldNanos("nonsense||", "response.\n");
 
+    assertThat(client.text()).contains(HOME_COOKIE);
     readEverywhere();
     assertThat(floors).containsExactly(2L, 2L, 2L);
   }

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.Metrics;
+import tidemark.forward.floor.SiteFloors.Reach;
 import tidemark.forward.home.AppAddress;
 import tidemark.forward.link.Failure;
 import tidemark.net.Peer;
@@ -140,7 +141,7 @@ class SocketsTest {
             new InetSocketAddress(LOOPBACK, port),
             atCache::on,
             List.of(home),
-            (_, then) -> then.run(),
+            (_, then) -> then.accept(Reach.ALL_READS),
             tls::newHandler,
             Metrics.NONE));
 

@@ -19,6 +19,7 @@ import tidemark.feed.FeedLimits;
 import tidemark.feed.SiteFeed;
 import tidemark.frontend.uplink.Uplink;
 import tidemark.net.Peer;
+import tidemark.net.SiteRelay;
 import tidemark.origin.Backend;
 import tidemark.origin.Testimony;
 import tidemark.standby.SiteStandby;
@@ -228,13 +229,8 @@ final class CacheRole implements Role {
   }
 
   @Override
-  public List<Peer> rivals() {
-    return feed.rivals();
-  }
-
-  @Override
-  public boolean isEnrolledSince(long nanos) {
-    return feed.isEnrolledSince(nanos);
+  public SiteRelay siteRelay() {
+    return feed;
   }
 
   @Override

@@ -3,17 +3,14 @@ package tidemark.node;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
-import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.forward.ForwardServer;
-import tidemark.forward.floor.Floor;
 import tidemark.forward.floor.SiteFloors;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.uplink.SharedTokens;
-import tidemark.net.Peer;
+import tidemark.net.SiteRelay;
 import tidemark.origin.Backend;
 import tidemark.transport.loop.EventLoopScheduler;
 
@@ -25,43 +22,36 @@ final class Forwarding implements AutoCloseable {
   private final @Nullable Security security;
   private final EventLoopScheduler thread = new EventLoopScheduler("floor");
   private final SiteFloors floors;
-  private final SharedTokens reads;
   private @Nullable ForwardServer server;
 
   Forwarding(
       Wiring wiring,
       @Nullable Security security,
       Backend cache,
-      Supplier<List<Peer>> neighbours,
+      SiteRelay site,
       SharedTokens reads) {
     this.wiring = wiring;
     this.security = security;
-    this.reads = reads;
-    Floor floor = new Floor(thread);
-    reads.standOn(floor::at);
     floors =
         thread.call(
             () ->
                 new SiteFloors(
                     thread,
                     wiring.network().on(thread),
-                    neighbours,
+                    site,
                     token -> cache.catalogAt(token) != null,
-                    floor,
-                    reads::impose,
+                    reads::raiseAll,
                     new SecureRandom(),
                     wiring.metrics()));
   }
 
   void listen(InetSocketAddress address) throws IOException {
-    thread.execute(floors::announce);
     server =
         new ForwardServer(
             address,
             wiring.network()::on,
             wiring.links().inUse(),
-            (token, then) ->
-                thread.execute(() -> floors.raise(token, () -> reads.tellStrangers(token, then))),
+            (token, then) -> thread.execute(() -> floors.raise(token, then)),
             security == null ? null : security::newTlsHandler,
             wiring.metrics());
     LOG.info("Requests to port {} go to the application at home", address.getPort());

@@ -129,12 +129,7 @@ public final class Node {
     EventLoopScheduler uplink = new EventLoopScheduler("uplink");
     Network beside = network.on(uplink);
     Supplier<List<Peer>> neighbours = sampled(role::neighbours);
-    Supplier<List<Peer>> wholeSite = () -> withRivals(neighbours.get());
-    sharedTokens =
-        uplink.call(() -> new SharedTokens(uplink, beside, wholeSite, new SecureRandom()));
-    if (!role.isReplica()) {
-      sharedTokens.proveBy(role.backend(), role::isEnrolledSince);
-    }
+    sharedTokens = uplink.call(() -> new SharedTokens(uplink, beside, role.siteRelay()));
     uplink.call(
         () -> {
           sharedTokens.keepGreeting();
@@ -147,7 +142,7 @@ public final class Node {
     forwarding =
         role.isReplica()
             ? null
-            : new Forwarding(wiring, security, role.backend(), wholeSite, sharedTokens);
+            : new Forwarding(wiring, security, role.backend(), role.siteRelay(), sharedTokens);
     wayHome = newUplink(uplink, beside);
     role.fallBackOn(wayHome);
     frontend.stayReadyWhile(role::canPassThrough);
@@ -171,14 +166,6 @@ public final class Node {
     QueryStatistics queries = frontend.queries();
     queries.gatherWith(scheduler.call(() -> new SiteQueries(scheduler, network, role, queries)));
     status = scheduler.call(() -> new StatusExchange(scheduler, network, role, metrics, queries));
-  }
-
-  /** A cache that is cut off loses its neighbours, though they still confirm writes. */
-  private List<Peer> withRivals(List<Peer> neighbours) {
-    List<Peer> rivals = role.rivals();
-    return rivals.isEmpty()
-        ? neighbours
-        : Stream.concat(neighbours.stream(), rivals.stream()).distinct().toList();
   }
 
   private Uplink newUplink(EventLoopScheduler own, Network network) {
@@ -304,7 +291,6 @@ public final class Node {
       forwarding.close();
     }
     drained.join();
-    sharedTokens.leave().join();
     role.close();
     LOG.info("Stopped");
   }

@@ -262,7 +262,6 @@ public final class ReplicaRole {
       scheduler = wiring.scheduler();
       feed =
           new FeedServer(wiring.scheduler(), wiring.network(), store.database(), wiring.metrics());
-      feed.shareRollWith(settings.replicas());
       if (store instanceof DiskDatabase database) {
         feed.watchForSetBack(database::standAsideAsSetBack);
       }

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.cache.read.Practice;
 import tidemark.frontend.uplink.Uplink;
+import tidemark.net.SiteRelay;
 import tidemark.node.admin.OrderExchange;
 import tidemark.node.admin.SessionExchange;
 import tidemark.node.status.Observed;
@@ -62,9 +63,8 @@ interface Role extends Observed {
   /** Other nodes can now reach it. */
   default void onReachable() {}
 
-  /** See {@link tidemark.feed.SiteFeed#isEnrolledSince}. */
-  default boolean isEnrolledSince(long nanos) {
-    return false;
+  default SiteRelay siteRelay() {
+    return SiteRelay.NONE;
   }
 
   default void fallBackOn(Uplink uplink) {}

@@ -1,7 +1,6 @@
 package tidemark.forward.floor;
 
 import static tidemark.core.Scheduler.MILLIS;
-import static tidemark.core.Scheduler.SECONDS;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,9 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -21,140 +20,110 @@ import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
 import tidemark.net.Network;
 import tidemark.net.Peer;
+import tidemark.net.RelayPace;
+import tidemark.net.SiteRelay;
 
 /**
- * Raises the {@link Floor} of every cache in a site, while a response is held.
+ * Has all the reads of a site reflect a token, while a forwarded response is held.
  *
- * <p>Each cache raises its own once its log has reached the token, so that no read waits, and then
- * answers. If that takes too long, it is told to raise it anyway, and its reads wait in the place
- * of the response. One that does not even answer that is not waited for, since its lease from this
- * cache has run out by then.
+ * <pre>
+ * the response's cache --ASK--&gt; relay --RAISE--&gt; each cache that may have a proof of freshness
+ *                     &lt;--DONE--       &lt;--RAISED--
+ * </pre>
+ *
+ * <p>A cache raises its floor only once its log has reached the token, so no read ever waits for
+ * this. One without a proof needs no floor, since home answers its reads, and its next proof covers
+ * the token. The relay says that it is done only if home vouches that there is no other relay.
+ * Nothing is sent twice: whatever is lost, late or unknown makes the outcome {@link Reach#UNKNOWN}.
+ * See journal/neighbours-without-leases.md.
  */
 public final class SiteFloors {
-  /** The longest that a response waits for the log. */
+  /** The longest that a response waits. */
   public static final long HOLD_NANOS = 30 * MILLIS;
 
-  /** The longest that it then waits for the site's other caches to answer. */
-  public static final long ANSWER_NANOS = 20 * MILLIS;
+  /** Which of the site's reads reflect a token. */
+  public enum Reach {
+    ALL_READS,
+    UNKNOWN
+  }
 
   private static final long POLL_NANOS = MILLIS / 4;
-  private static final long GREETING_PERIOD_NANOS = 250 * MILLIS;
-
-  /** A site drops a silent cache well before that one's last proof of freshness has run out. */
-  private static final long REMEMBERED_NANOS = 3 * SECONDS;
+  private static final long GREETING_PERIOD_NANOS = 500 * MILLIS;
 
   private static final int GREETING = 'g';
+  private static final int ASK = 'q';
   private static final int RAISE = 'r';
   private static final int RAISED = 'a';
+  private static final int DONE = 'd';
 
-  private record Round(long token, Set<String> awaited, Runnable then) {}
+  /** The relay's request to all caches, on behalf of the holds that had asked before it began. */
+  private static final class Round {
+    final Map<Peer, List<Long>> holds = new LinkedHashMap<>();
+    final Set<Peer> awaited = new HashSet<>();
+    long token;
+  }
 
-  private record Rise(long token, long dueNanos, Runnable then) {}
+  private record Rise(Peer relay, long round, long token, long dueNanos) {}
 
   private final Scheduler scheduler;
   private final Network network;
-  private final Supplier<List<Peer>> neighbours;
+  private final SiteRelay site;
   private final LongPredicate isInLog;
-  private final Floor floor;
-  private final LongConsumer impose;
+  private final LongConsumer raiseFloor;
+  private final RelayPace pace;
+  private final Map<Long, Consumer<Reach>> holds = new HashMap<>();
   private final Map<Long, Round> rounds = new HashMap<>();
-  private final Map<Peer, Long> memberNanos = new LinkedHashMap<>();
-  private final LongAdder holds;
-  private final LongAdder lateHolds;
-  private final LongAdder unheardHolds;
+  private final LongAdder holdCount;
+  private final LongAdder lateHoldCount;
+  private Round nextRound = new Round();
   private List<Rise> rises = new ArrayList<>();
   private long lastNumber;
 
   /**
-   * @param impose makes a token part of every lease that this cache grants from then on
+   * @param raiseFloor has all of this cache's reads reflect a token
    */
   public SiteFloors(
       Scheduler scheduler,
       Network network,
-      Supplier<List<Peer>> neighbours,
+      SiteRelay site,
       LongPredicate isInLog,
-      Floor floor,
-      LongConsumer impose,
+      LongConsumer raiseFloor,
       RandomGenerator random,
       Metrics metrics) {
     this.scheduler = scheduler;
     this.network = network;
-    this.neighbours = neighbours;
+    this.site = site;
     this.isInLog = isInLog;
-    this.floor = floor;
-    this.impose = impose;
+    this.raiseFloor = raiseFloor;
+    pace = new RelayPace(scheduler, site, this::beginRound);
     // An answer may be meant for this node's last process.
     lastNumber = random.nextLong();
-    holds =
+    holdCount =
         metrics.counter(
             "tidemark_forward_holds_total", "Times that a response was held for the site's log");
-    lateHolds =
+    lateHoldCount =
         metrics.counter(
             "tidemark_forward_late_holds_total",
-            "Holds after which reads had to wait for the log instead");
-    unheardHolds =
-        metrics.counter(
-            "tidemark_forward_unheard_holds_total",
-            "Holds that ended with no answer from a cache of the site");
+            "Holds that ended before every cache of the site was known to show the write");
     network.listen(Network.Service.FLOORS, this::onMessage);
+    // A dial takes longer than a response waits.
+    scheduler.repeat(GREETING_PERIOD_NANOS, () -> tellRelay(new ByteWriter().int8(GREETING)));
   }
 
-  /** Keeps connections to the neighbours open, and has them expect its words. */
-  public void announce() {
-    floor.keepListening();
-    scheduler.repeat(
-        GREETING_PERIOD_NANOS,
-        () -> recentNeighbours().forEach(peer -> send(peer, new ByteWriter().int8(GREETING))));
-  }
-
-  /** Runs the task once every read that begins in the site will reflect the token. */
-  public void raise(long token, Runnable then) {
-    holds.increment();
+  /** Answers once every read that begins in the site will reflect the token, or after the hold. */
+  public void raise(long token, Consumer<Reach> then) {
+    holdCount.increment();
     long number = ++lastNumber;
-    List<Peer> caches = recentNeighbours();
-    caches.add(network.self());
-    Round round = new Round(token, new HashSet<>(caches.stream().map(Peer::name).toList()), then);
-    rounds.put(number, round);
-    caches.forEach(cache -> ask(cache, number, token, HOLD_NANOS));
-    scheduler.schedule(HOLD_NANOS, () -> insist(number, caches));
+    holds.put(number, then);
+    scheduler.schedule(HOLD_NANOS, () -> end(number, Reach.UNKNOWN));
+    tellRelay(new ByteWriter().int8(ASK).int64(number).varLong(token));
   }
 
-  private List<Peer> recentNeighbours() {
-    long nowNanos = scheduler.nowNanos();
-    neighbours.get().forEach(peer -> memberNanos.put(peer, nowNanos));
-    memberNanos.values().removeIf(nanos -> nowNanos - nanos > REMEMBERED_NANOS);
-    return new ArrayList<>(memberNanos.keySet());
-  }
-
-  private void insist(long number, List<Peer> caches) {
-    Round round = rounds.get(number);
-    if (round == null) {
-      return;
-    }
-    lateHolds.increment();
-    impose.accept(round.token);
-    for (Peer cache : caches) {
-      if (round.awaited.contains(cache.name())) {
-        ask(cache, number, round.token, 0);
-      }
-    }
-    // The time counts from when the network's own tasks have written those.
-    scheduler.execute(() -> scheduler.schedule(ANSWER_NANOS, () -> giveUp(number)));
-  }
-
-  private void giveUp(long number) {
-    Round round = rounds.remove(number);
-    if (round != null) {
-      unheardHolds.increment();
-      round.then.run();
-    }
-  }
-
-  private void ask(Peer cache, long number, long token, long patienceNanos) {
-    if (cache.equals(network.self())) {
-      rise(new Rise(token, scheduler.nowNanos() + patienceNanos, () -> onRaised(cache, number)));
-    } else {
-      send(cache, new ByteWriter().int8(RAISE).int64(number).varLong(token).varLong(patienceNanos));
+  private void end(long hold, Reach reach) {
+    Consumer<Reach> then = holds.remove(hold);
+    if (then != null) {
+      lateHoldCount.add(reach == Reach.UNKNOWN ? 1 : 0);
+      then.accept(reach);
     }
   }
 
@@ -162,37 +131,59 @@ public final class SiteFloors {
     if (!from.site().equals(network.self().site())) {
       return;
     }
-    floor.keepListening();
     ByteReader in = new ByteReader(message);
     switch (in.int8()) {
       case GREETING -> {}
-      case RAISE -> {
-        ByteWriter answer = new ByteWriter().int8(RAISED).int64(in.int64());
-        rise(new Rise(in.varLong(), scheduler.nowNanos() + in.varLong(), () -> send(from, answer)));
-      }
+      case ASK -> onAsk(from, in.int64(), in.varLong());
+      case RAISE ->
+          rise(new Rise(from, in.int64(), in.varLong(), scheduler.nowNanos() + HOLD_NANOS));
       case RAISED -> onRaised(from, in.int64());
+      case DONE -> in.list(ByteReader::int64).forEach(hold -> end(hold, Reach.ALL_READS));
       default -> throw ByteReader.malformed();
     }
   }
 
+  private void onAsk(Peer from, long hold, long token) {
+    nextRound.holds.computeIfAbsent(from, _ -> new ArrayList<>()).add(hold);
+    nextRound.token = Math.max(nextRound.token, token);
+    pace.runSoon();
+  }
+
+  private void beginRound() {
+    Round round = nextRound;
+    nextRound = new Round();
+    long number = ++lastNumber;
+    List<Peer> caches = new ArrayList<>(site.proofHolders());
+    caches.add(network.self());
+    round.awaited.addAll(caches);
+    rounds.put(number, round);
+    scheduler.schedule(HOLD_NANOS, () -> rounds.remove(number));
+    ByteWriter request = new ByteWriter().int8(RAISE).int64(number).varLong(round.token);
+    caches.forEach(cache -> send(cache, request));
+  }
+
   private void onRaised(Peer cache, long number) {
     Round round = rounds.get(number);
-    if (round != null && round.awaited.remove(cache.name()) && round.awaited.isEmpty()) {
-      rounds.remove(number);
-      round.then.run();
+    if (round != null
+        && round.awaited.remove(cache)
+        && round.awaited.isEmpty()
+        && site.knowsAllProofsBelow(round.token)) {
+      round.holds.forEach(
+          (asker, numbers) ->
+              send(asker, new ByteWriter().int8(DONE).list(numbers, (hold, to) -> to.int64(hold))));
     }
   }
 
   private void rise(Rise rise) {
-    if (isInLog.test(rise.token) || scheduler.nowNanos() >= rise.dueNanos) {
-      floor.raise(rise.token);
-      rise.then.run();
-      return;
+    if (isInLog.test(rise.token)) {
+      raiseFloor.accept(rise.token);
+      send(rise.relay, new ByteWriter().int8(RAISED).int64(rise.round));
+    } else if (scheduler.nowNanos() < rise.dueNanos) {
+      if (rises.isEmpty()) {
+        scheduler.schedule(POLL_NANOS, this::poll);
+      }
+      rises.add(rise);
     }
-    if (rises.isEmpty()) {
-      scheduler.schedule(POLL_NANOS, this::poll);
-    }
-    rises.add(rise);
   }
 
   private void poll() {
@@ -201,7 +192,18 @@ public final class SiteFloors {
     waiting.forEach(this::rise);
   }
 
+  private void tellRelay(ByteWriter message) {
+    Peer relay = site.relay();
+    if (relay != null) {
+      send(relay, message);
+    }
+  }
+
   private void send(Peer to, ByteWriter message) {
-    network.send(to, Network.Service.FLOORS, Network.Lane.LIVE, message.toBytes());
+    if (to.equals(network.self())) {
+      onMessage(to, message.toBytes());
+    } else {
+      network.send(to, Network.Service.FLOORS, Network.Lane.LIVE, message.toBytes());
+    }
   }
 }

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
+import tidemark.forward.floor.SiteFloors.Reach;
 import tidemark.forward.link.AppNetwork;
 import tidemark.forward.link.BodyRoom;
 import tidemark.forward.link.Outcome;
@@ -33,8 +34,8 @@ public final class ForwardPort {
 
   /** The floors of the site's caches. */
   public interface Floors {
-    /** Runs the task, on the port's thread, once the site's reads reflect the token. */
-    void raise(long token, Runnable then);
+    /** Answers on the port's thread, once the site's reads reflect the token or it gives up. */
+    void raise(long token, Consumer<Reach> then);
   }
 
   final Scheduler scheduler;

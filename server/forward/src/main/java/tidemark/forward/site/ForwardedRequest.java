@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import org.jspecify.annotations.Nullable;
+import tidemark.forward.floor.SiteFloors.Reach;
 import tidemark.forward.link.Conduit;
 import tidemark.forward.link.Failure;
 import tidemark.forward.link.Outcome;
@@ -159,7 +160,10 @@ final class ForwardedRequest implements Conduit.Owner {
           : client.writeWithoutBody(passed);
     }
     stage = Stage.IN_BODY;
-    Heads.addCookie(passed, response.token());
+    Heads.addTokenCookie(passed, response.token());
+    if (response.reach() == Reach.UNKNOWN) {
+      Heads.addHomeCookie(passed);
+    }
     if (given.switchesProtocols()) {
       ChannelFuture written = client.writeWithoutBody(passed);
       client.becomeWebSocket();

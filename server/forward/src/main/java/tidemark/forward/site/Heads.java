@@ -26,6 +26,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.forward.link.Failure;
 import tidemark.forward.link.Hop;
+import tidemark.forward.link.Outcome;
 import tidemark.forward.link.Piece;
 
 /** What a cache checks and changes in the heads that pass through it. */
@@ -106,13 +107,21 @@ final class Heads {
   }
 
   /** It has one name, since an application that knows nothing of tokens would delete none. */
-  static void addCookie(HttpResponse head, long token) {
+  static void addTokenCookie(HttpResponse head, long token) {
     if (token != 0) {
       head.headers()
           .add(
               "Set-Cookie",
               "tidemark_token=" + token + "; Max-Age=10; Path=/; HttpOnly; SameSite=Lax");
     }
+  }
+
+  /**
+   * Has the site's balancer send all the client's requests home, until the bound on staleness
+   * covers what this one wrote. Some clients count a cookie's age in whole seconds.
+   */
+  static void addHomeCookie(HttpResponse head) {
+    head.headers().add("Set-Cookie", "tidemark_home=1; Max-Age=3; Path=/; HttpOnly; SameSite=Lax");
   }
 
   /** Whether a body follows whose length the head does not give. */
@@ -134,6 +143,9 @@ final class Heads {
         .add("Cache-Control", "no-store")
         .add("Connection", "close")
         .add("Tidemark-Outcome", failure.outcome().label());
+    if (failure.outcome() == Outcome.UNKNOWN) {
+      addHomeCookie(response);
+    }
     return response;
   }
 }

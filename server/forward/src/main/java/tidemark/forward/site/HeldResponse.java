@@ -2,10 +2,12 @@ package tidemark.forward.site;
 
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import tidemark.forward.floor.SiteFloors.Reach;
 import tidemark.forward.link.Piece;
 
 /**
- * Lets the pieces of a response go, in order, once the site reflects the tokens that cover them.
+ * Lets the pieces of a response go, in order, once the site reflects the tokens that cover them or
+ * has had its time to.
  */
 final class HeldResponse {
   private final ForwardPort.Floors floors;
@@ -14,6 +16,7 @@ final class HeldResponse {
   private long released;
   private long reflected;
   private long token;
+  private Reach reach = Reach.ALL_READS;
 
   HeldResponse(ForwardPort.Floors floors, Consumer<Piece> onRelease) {
     this.floors = floors;
@@ -25,14 +28,19 @@ final class HeldResponse {
     return token;
   }
 
+  /** Which of the site's reads reflect that token. */
+  Reach reach() {
+    return reach;
+  }
+
   void add(Piece piece) {
     if (!(piece instanceof Piece.Covered covered)) {
       held.add(piece);
       release();
     } else if (covered.token() == 0) {
-      onReflected(covered);
+      onReflected(covered, Reach.ALL_READS);
     } else {
-      floors.raise(covered.token(), () -> onReflected(covered));
+      floors.raise(covered.token(), reached -> onReflected(covered, reached));
     }
   }
 
@@ -40,8 +48,11 @@ final class HeldResponse {
     held.clear();
   }
 
-  private void onReflected(Piece.Covered covered) {
-    reflected = Math.max(reflected, covered.pieces());
+  private void onReflected(Piece.Covered covered, Reach reached) {
+    if (covered.pieces() > reflected) {
+      reflected = covered.pieces();
+      reach = reached;
+    }
     token = Math.max(token, covered.token());
     release();
   }

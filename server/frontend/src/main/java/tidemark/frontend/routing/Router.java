@@ -345,8 +345,7 @@ public final class Router extends RoutedSession {
     followProfile();
     long startNanos = turnNanos();
     triedNanos = startNanos;
-    if (waitingSinceNanos == 0 || !hasHeardNeighbours) {
-      hasHeardNeighbours = admission.sharedToken().isCompleteAt(startNanos);
+    if (waitingSinceNanos == 0) {
       sharedTs = passage.keepsToken() ? 0 : admission.sharedToken().forAll(startNanos);
       state.raiseToken(sharedTs);
     }

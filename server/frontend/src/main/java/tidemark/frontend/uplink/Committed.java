@@ -4,7 +4,7 @@ import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 
 /**
- * A write, or a collision with one, that a role's reads have to reflect all over the site.
+ * A write, or a collision with one, that a role's reads have to reflect.
  *
  * @param mayBeAnything whether it may have changed more than rows of known tables
  * @param altersLogins whether it may have changed what new sessions of some role start with
@@ -13,6 +13,14 @@ public record Committed(long token, boolean mayBeAnything, boolean altersLogins)
 
   public static Committed ofRows(long token) {
     return new Committed(token, false, false);
+  }
+
+  /** Stands for both. */
+  Committed and(Committed other) {
+    return new Committed(
+        Math.max(token, other.token),
+        mayBeAnything || other.mayBeAnything,
+        altersLogins || other.altersLogins);
   }
 
   void writeTo(ByteWriter out) {

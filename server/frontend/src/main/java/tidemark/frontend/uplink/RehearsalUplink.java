@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import tidemark.core.Scheduler;
 import tidemark.net.Network;
 import tidemark.net.Peer;
+import tidemark.net.SiteRelay;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
 
@@ -58,7 +59,7 @@ public final class RehearsalUplink implements Scheduler, Network {
 
   /** Of a site with no other node. */
   public static SharedTokens tokens(Scheduler scheduler) {
-    return new SharedTokens(scheduler, new RehearsalUplink(), List::of, new SplittableRandom(0));
+    return new SharedTokens(scheduler, new RehearsalUplink(), SiteRelay.NONE);
   }
 
   private static Profile profileOf(String role) {

@@ -3,10 +3,10 @@ package tidemark.frontend.uplink;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tidemark.net.FadingToken;
-import tidemark.net.NeighbourLease;
 
 /**
  * Covers all that PostgreSQL has lately told one role. An application that knows nothing of tokens
@@ -15,39 +15,20 @@ import tidemark.net.NeighbourLease;
  * may pass it, whatever its tables. See journal/no-read-passes-a-write.md. Thread-safe.
  */
 public final class SharedToken {
-  /** The site's other nodes. */
-  interface Neighbours {
-    /**
-     * Gives false if there are none. Otherwise another thread runs {@code onHeard} once they have
-     * noted it, or have had their time to.
-     */
-    boolean tell(Committed write, Runnable onHeard);
-  }
-
   private final AtomicReference<FadingToken> ofReads = new AtomicReference<>(FadingToken.NONE);
   private final AtomicReference<FadingToken> ofAll = new AtomicReference<>(FadingToken.NONE);
-  private final Neighbours neighbours;
-  private final LongUnaryOperator siteFloor;
-  private final NeighbourLease lease;
-  private final Standing standing;
+  private final Consumer<Committed> neighbours;
+  private final LongUnaryOperator floorOfAllRoles;
 
-  SharedToken(
-      Neighbours neighbours, NeighbourLease lease, Standing standing, LongUnaryOperator siteFloor) {
-    this.lease = lease;
-    this.standing = standing;
-    this.siteFloor = siteFloor;
+  SharedToken(Consumer<Committed> neighbours, LongUnaryOperator floorOfAllRoles) {
     this.neighbours = neighbours;
+    this.floorOfAllRoles = floorOfAllRoles;
   }
 
-  /** Notes a write that was made through this node, and {@linkplain Neighbours#tell tells}. */
-  public boolean share(Committed write, long nowNanos, Runnable onHeard) {
+  /** Notes a write that was made through this node, and sends the site's other caches a notice. */
+  public void share(Committed write, long nowNanos) {
     note(write, nowNanos);
-    return neighbours.tell(write, onHeard);
-  }
-
-  /** Whether a reply that has waited {@link SharedTokens#PATIENCE_NANOS} may leave unheard. */
-  public boolean mayLeaveUnheard() {
-    return standing.isKnown();
+    neighbours.accept(write);
   }
 
   void note(Committed write, long nowNanos) {
@@ -62,23 +43,9 @@ public final class SharedToken {
     ofReads.updateAndGet(mark -> mark.raised(token, nowNanos));
   }
 
-  /**
-   * Whether it covers all that the site's other nodes had confirmed when a read came. Ask this
-   * before taking the read's tokens.
-   */
-  public boolean isCompleteAt(long arrivalNanos) {
-    return lease.covers(arrivalNanos);
-  }
-
-  /** Has another thread run a task once it {@link #isCompleteAt} a time. */
-  public void whenCompleteAt(long arrivalNanos, Runnable task) {
-    lease.await(arrivalNanos, task);
-  }
-
   /** What every statement has to reflect, since the schema may have changed; 0 if nothing. */
   public long forAll(long nowNanos) {
-    long floorTs = Math.max(siteFloor.applyAsLong(nowNanos), lease.floorAt(nowNanos));
-    return Math.max(floorTs, usefulTs(ofAll, nowNanos));
+    return Math.max(floorOfAllRoles.applyAsLong(nowNanos), usefulTs(ofAll, nowNanos));
   }
 
   /** What a read has to reflect besides {@link #forAll}; 0 if nothing. */

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.net.Ration;
+import tidemark.net.SiteRelay;
 import tidemark.passthrough.tunnel.HomeEnd;
 import tidemark.passthrough.tunnel.SiteEnd;
 import tidemark.passthrough.tunnel.Stream;
@@ -45,7 +46,7 @@ class UplinkTest {
           List.of(home.self()),
           home::self,
           () -> Uplink.Mode.POSTGRES,
-          new SharedTokens(node, node, List::of, world.newRandom()),
+          new SharedTokens(node, node, SiteRelay.NONE),
           world.newRandom());
   private final List<LoginShare> sessions = new ArrayList<>();
   private final List<String> refusals = new ArrayList<>();
@@ -132,7 +133,7 @@ class UplinkTest {
             List.of(),
             home::self,
             known::get,
-            new SharedTokens(starting, starting, List::of, world.newRandom()),
+            new SharedTokens(starting, starting, SiteRelay.NONE),
             world.newRandom());
     known.set(Uplink.Mode.POSTGRES);
     assertEquals(Uplink.Mode.POSTGRES, fresh.mode());
@@ -148,7 +149,7 @@ class UplinkTest {
             List.of(home.self()),
             home::self,
             () -> Uplink.Mode.UNKNOWN,
-            new SharedTokens(starting, starting, List::of, world.newRandom()),
+            new SharedTokens(starting, starting, SiteRelay.NONE),
             world.newRandom());
     world.runFor(2 * SECONDS);
     assertEquals(Uplink.Mode.POSTGRES, fresh.mode());
@@ -282,7 +283,7 @@ class UplinkTest {
             List.of(home.self(), second.self()),
             home::self,
             () -> Uplink.Mode.POSTGRES,
-            new SharedTokens(cache, cache, List::of, world.newRandom()),
+            new SharedTokens(cache, cache, SiteRelay.NONE),
             world.newRandom());
     PostgresLogin login = sessions.getFirst().login();
     sessions.clear();

@@ -98,11 +98,6 @@ public interface Observed {
     return List.of();
   }
 
-  /** The relays of the parts of its site that it is cut off from. Any thread may ask. */
-  default List<Peer> rivals() {
-    return List.of();
-  }
-
   /**
    * How often writes have closed a statement's results.
    *

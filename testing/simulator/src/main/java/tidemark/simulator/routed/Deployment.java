@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import tidemark.cache.CacheNode;
 import tidemark.cache.fetch.CacheSettings;
@@ -283,13 +282,7 @@ final class Deployment {
     CacheSettings settings = new CacheSettings(16 << 20, Set.of(), Set.of(), true);
     CacheNode cache = new CacheNode(node, workers, network, feed, random, metrics, settings, null);
     HandedOverBackend backend = new HandedOverBackend(cache, node, node);
-    Supplier<List<Peer>> neighbours =
-        () ->
-            feed.members().stream()
-                .filter(peer -> !peer.name().equals(node.self().name()))
-                .toList();
-    SharedTokens sharedTokens = new SharedTokens(node, node, neighbours, random);
-    sharedTokens.proveBy(cache, feed::isEnrolledSince);
+    SharedTokens sharedTokens = new SharedTokens(node, node, feed);
     Uplink uplink =
         new Uplink(
             node,

@@ -50,7 +50,7 @@ final class Findings {
     if (hasRows && !sharesSnapshot) {
       var _ = run.queries.requireSnapshotFor(List.of());
     }
-    if (run.reads.waits() || run.reads.awaitsLogin() || run.reads.awaitsNeighbours()) {
+    if (run.reads.waits() || run.reads.awaitsLogin()) {
       return null;
     }
     Question question = new Question(text.sql, form, state.settings.changed);

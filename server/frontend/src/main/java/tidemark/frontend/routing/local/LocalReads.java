@@ -18,7 +18,6 @@ import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.state.LatestStart;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Reasons;
-import tidemark.frontend.uplink.SharedToken;
 import tidemark.origin.LogSight;
 import tidemark.origin.OwnWrites;
 import tidemark.origin.Read;
@@ -185,9 +184,6 @@ public final class LocalReads {
   /** The rows, or null if they have not come. */
   @Nullable ResultRows read(
       Verdict verdict, byte[] arguments, OwnWrites own, WaitingMessage request, int index) {
-    if (verdict.query.readsTables() && awaitsNeighbours()) {
-      return null;
-    }
     Fetch<?> fetch = request.fetch(index);
     // The clock has to be after every write.
     boolean readsClock = verdict.query.isVolatile();
@@ -389,30 +385,6 @@ public final class LocalReads {
       awaitOthers();
     }
     return hasLapsed;
-  }
-
-  /** Has the run wait if a neighbour may have confirmed a write that this node has not heard of. */
-  boolean awaitsNeighbours() {
-    SharedToken shared = client.admission.sharedToken();
-    // A group whose turn has not come may have arrived just now.
-    long arrivalNanos = isAhead ? routing.nowNanos() : client.triedNanos;
-    if (client.hasHeardNeighbours && (!isAhead || shared.isCompleteAt(arrivalNanos))) {
-      return false;
-    }
-    hasFallenBack |= impatience != null;
-    awaitOthers();
-    if (!isAhead) {
-      shared.whenCompleteAt(arrivalNanos, new Waking(client));
-    }
-    return true;
-  }
-
-  /** A session's are all equal, so it waits only once. */
-  private record Waking(RoutedSession client) implements Runnable {
-    @Override
-    public void run() {
-      client.routing.loop.execute(client.wake);
-    }
   }
 
   /** Has the run wait, as for another session's trip, and be tried again in a moment. */

@@ -147,7 +147,6 @@ public final class Recall {
       if (!run.queries.requireSnapshotFor(footprint.tables()).isEmpty()) {
         throw Reasons.because(Reasons.WRITTEN);
       }
-      var _ = run.reads.awaitsNeighbours();
       run.reads.shareToken(footprint.tables(), request.fetch(1));
     }
     LogSight sight = sight();

@@ -689,10 +689,7 @@ public final class OverwriteGuard {
   /** The retry may come on another of its role's connections, or at another node of the site. */
   private void share(long token) {
     if (token != 0) {
-      client
-          .admission
-          .sharedToken()
-          .share(Committed.ofRows(token), client.routing.nowNanos(), () -> {});
+      client.admission.sharedToken().share(Committed.ofRows(token), client.routing.nowNanos());
     }
   }
 }

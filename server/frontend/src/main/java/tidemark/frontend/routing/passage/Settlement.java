@@ -4,17 +4,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import tidemark.frontend.routing.proofs.PostgresSettings;
 import tidemark.frontend.routing.session.RoutedSession;
-import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Phrase;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
 import tidemark.frontend.uplink.Committed;
-import tidemark.frontend.uplink.SharedToken;
-import tidemark.frontend.uplink.SharedTokens;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.Doings;
@@ -60,9 +56,6 @@ final class Settlement {
 
   /** The token for the commit that the next reply tells of; 0 if it tells of none. */
   private long coveredToken;
-
-  private long lastNotice;
-  private long releasedNotice;
 
   Settlement(RoutedSession client) {
     this.client = client;
@@ -203,38 +196,16 @@ final class Settlement {
   }
 
   private void share(Committed write) {
-    long number = lastNotice + 1;
-    Runnable release =
-        () -> {
-          if (releasedNotice < number) {
-            releasedNotice = number;
-            client.wake.run();
-          }
-        };
-    Routing routing = client.routing;
-    SharedToken shared = client.admission.sharedToken();
-    if (shared.share(write, routing.nowNanos(), () -> routing.loop.execute(release))) {
-      lastNotice = number;
-      Runnable giveUp =
-          () -> {
-            if (shared.mayLeaveUnheard()) {
-              release.run();
-            }
-          };
-      var _ = routing.loop.schedule(giveUp, SharedTokens.PATIENCE_NANOS, TimeUnit.NANOSECONDS);
-    }
+    client.admission.sharedToken().share(write, client.routing.nowNanos());
   }
 
-  /**
-   * A write's reply leaves once the site's other nodes have heard of it, since its client may read
-   * there. An error waits for the log before that.
-   */
+  /** An error waits for the log. */
   boolean holdsReplies(Awaited<?> awaited) {
     Committed told = errorHold.tryToEnd(awaited);
     if (told != null) {
       share(told);
     }
-    return errorHold.isHolding() || releasedNotice < lastNotice;
+    return errorHold.isHolding();
   }
 
   private void adopt(Map<String, String> found, boolean hasSetStaleness, State state) {

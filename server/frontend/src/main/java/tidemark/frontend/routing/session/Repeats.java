@@ -312,9 +312,6 @@ public final class Repeats {
   private boolean read(List<Repeat> group, Catalog catalog, long nowNanos) {
     SharedToken shared = admission != null ? admission.sharedToken() : null;
     if (shared != null) {
-      if (!shared.isCompleteAt(nowNanos)) {
-        return false;
-      }
       state.raiseToken(shared.forAll(nowNanos));
     }
     // Announced reads count as having come together, which would shift a bound that starts later.

@@ -26,9 +26,6 @@ public abstract class RoutedSession extends ClientSession<WaitingMessage> {
   /** When the turn came of the group that is being tried in the site. */
   public long triedNanos;
 
-  /** Whether the shared token has all that the site's other nodes had confirmed by then. */
-  public boolean hasHeardNeighbours;
-
   /** Whether home has ever named a table as written. A query that it cannot read does not count. */
   public boolean hasWrittenTable;
 

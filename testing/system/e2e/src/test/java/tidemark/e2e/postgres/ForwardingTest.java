@@ -168,16 +168,32 @@ class ForwardingTest {
     return Objects.requireNonNull(fronted.cluster().node(cache).forwardPort());
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"heal", "stall eu"})
-  void aReadWithNoTokenShowsTheWriteAtEitherCache(String fault) throws Exception {
+  private static boolean sendsHome(HttpResponse<String> response) {
+    return response.headers().allValues("Set-Cookie").stream()
+        .anyMatch(cookie -> cookie.startsWith("tidemark_home="));
+  }
+
+  @Test
+  void aReadWithNoTokenShowsTheWriteUnlessItsUserIsSentHome() throws Exception {
     try (Session reader = fronted.far()) {
-      fronted.awaitLocal(COUNT);
-      fronted.cluster().fault(fault.split(" ", -1));
-      for (int i = 0; i < 10; i++) {
-        String count = send(portOf(CACHES.get(i % 2)), "POST", "/count", "").body();
-        assertEquals(count, reader.read(COUNT));
+      long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+      for (int checked = 0; checked < 10; ) {
+        assertTrue(System.nanoTime() < deadlineNanos, "every user is sent home");
+        HttpResponse<String> count = send(portOf(CACHES.get(checked % 2)), "POST", "/count", "");
+        if (!sendsHome(count)) {
+          assertEquals(count.body(), reader.read(COUNT));
+          checked++;
+        }
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"eu-1", "eu-2"})
+  void aUserIsSentHomeWhileTheSitesLogStandsStill(String cache) throws Exception {
+    fronted.cluster().fault("stall", "eu");
+    try {
+      assertTrue(sendsHome(send(portOf(cache), "POST", "/count", "")));
     } finally {
       fronted.cluster().fault("heal");
     }
@@ -224,7 +240,11 @@ class ForwardingTest {
           send(port, "POST", "/", "inn=3&guest=Ada&stay=" + UUID.randomUUID());
 
       assertEquals(303, booked.statusCode());
-      assertTrue(send(port, "GET", "/", "").body().contains("class=\"free\">0<"));
+      HttpRequest next =
+          HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/"))
+              .header("Cookie", sendsHome(booked) ? "tidemark_home=1" : "a=b")
+              .build();
+      assertTrue(http.send(next, BodyHandlers.ofString()).body().contains("class=\"free\">0<"));
     } finally {
       running.destroy();
       running.waitFor();
@@ -254,6 +274,11 @@ class ForwardingTest {
       assertEquals("home", send(port, "DELETE", "/", "").body());
       assertEquals("home", send(port, "GET", "/oauth/back", "").body());
       assertEquals("site", send(port, "POST", "/search", "").body());
+      HttpRequest sentHome =
+          HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/"))
+              .header("Cookie", "a=b; tidemark_home=1")
+              .build();
+      assertEquals("home", http.send(sentHome, BodyHandlers.ofString()).body());
       HttpRequest longHead =
           HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/cookie"))
               .header("Cookie", "a=" + "b".repeat(60_000))

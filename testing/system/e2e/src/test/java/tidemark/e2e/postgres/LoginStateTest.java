@@ -97,12 +97,15 @@ class LoginStateTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"ROLE app", "DATABASE shop"})
-  void aLoginHasTheDefaultsThatItsSiteHasJustConfirmed(String target) throws Exception {
+  void aLoginHasTheDefaultsThatItsCacheHasJustConfirmed(String target) throws Exception {
     try (RawClient admin = connect("tidemark")) {
       for (String value : new String[] {"1s", "2s", "3s", "4s"}) {
         assertEquals("", ask(admin, "ALTER %s SET lock_timeout = '%s'".formatted(target, value)));
         assertEquals(value, askOnce(fronted.port(Fronted.FAR), "SHOW lock_timeout", "app"));
-        assertEquals(value, askOnce(fronted.port("eu-2"), "SHOW lock_timeout", "app"));
+        String token = admin.parameters.get("tidemark.token");
+        assertEquals(
+            value,
+            askOnce(fronted.port("eu-2"), "SHOW lock_timeout", "app", "tidemark.token", token));
       }
     } finally {
       fronted.direct("ALTER %s RESET lock_timeout".formatted(target));

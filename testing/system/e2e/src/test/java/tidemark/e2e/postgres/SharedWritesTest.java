@@ -1,7 +1,6 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -168,32 +167,16 @@ class SharedWritesTest {
   }
 
   @Test
-  void theSitesOtherNodesAreToldWithoutTheLog() throws Exception {
-    String read = "SELECT count FROM stock WHERE id = 1";
-    try (Session writer = fronted.far();
-        Session reader = neighbourThatAnswers(read)) {
-      String before = reader.read(read);
-      fronted.cluster().fault("stall", "eu");
-      try {
-        writer.write("UPDATE stock SET count = count + 1 WHERE id = 1");
-        assertNotEquals(before, reader.read(read));
-        assertEquals(fronted.direct(read), reader.read(read));
-      } finally {
-        fronted.cluster().fault("heal");
-      }
-    }
-  }
-
-  @Test
-  void aNodeThatIsCutOffFromItsNeighbourShowsTheWriteOrNothing() throws Exception {
+  void aNodeThatIsCutOffShowsAWriteWhoseTokenItIsGivenOrNothing() throws Exception {
     String read = "SELECT count FROM stock WHERE id = 1";
     try (Session writer = fronted.far();
         Session reader = neighbourThatAnswers(read)) {
       fronted.cluster().fault("cut", "eu-2");
       try {
-        writer.write("UPDATE stock SET count = count + 1 WHERE id = 1");
+        long token = writer.write("UPDATE stock SET count = count + 1 WHERE id = 1");
+        String withToken = "/* tidemark.token=" + token + " */" + read;
         assertEquals(
-            "72000", assertThrows(SQLException.class, () -> reader.read(read)).getSQLState());
+            "72000", assertThrows(SQLException.class, () -> reader.read(withToken)).getSQLState());
       } finally {
         fronted.cluster().fault("heal");
       }
