@@ -102,6 +102,15 @@ final class GapFiller {
         });
   }
 
+  /** Home has the log up to this timestamp, or soon will, and is to be asked at once. */
+  void hurry(long ts) {
+    if (ts > frames.positionTs()) {
+      askHomeThroughTs = Math.max(askHomeThroughTs, ts);
+      overdueTs = Math.max(overdueTs, ts);
+      askForGaps();
+    }
+  }
+
   /** Call after the reply's frame has been added. */
   void onPiece(long requestId, long closedTs) {
     long nowNanos = scheduler.nowNanos();

@@ -170,6 +170,10 @@ final class JoinedLog {
     }
   }
 
+  void hurry(long ts) {
+    log.filler.hurry(ts);
+  }
+
   void onPiece(Piece piece) {
     Frame frame = piece.frame();
     Track track = track(piece.partition());

@@ -202,6 +202,13 @@ public final class SiteFeed implements Feed, SiteRelay {
   }
 
   @Override
+  public void hurry(long ts) {
+    if (log != null) {
+      log.hurry(ts);
+    }
+  }
+
+  @Override
   public Branch branch() {
     return freshness.branch();
   }

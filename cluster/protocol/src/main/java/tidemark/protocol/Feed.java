@@ -46,6 +46,9 @@ public interface Feed extends HomeRoute {
    */
   void fetchLog(long afterTs, long throughTs, Reply<Frame> reply);
 
+  /** Asks home itself for the log up to a timestamp, since the site's relay may have stalled. */
+  void hurry(long ts);
+
   /** The highest timestamp up to which this node has had a partition's records in full. */
   long watermark(int partition);
 

@@ -41,7 +41,15 @@ public record HomeRead(Call call, Floor floor, long pinnedTs, boolean shared) {
     /** The result for the client, labelled no higher than it need be. */
     public ReadResult toResult(long pinnedTs, Source source) {
       long label = pinnedTs != 0 ? pinnedTs : Math.max(fill.fromTs(), floorTs);
-      return new ReadResult(fill.rows(), label, fill.catalogVersion(), source, history);
+      return new ReadResult(
+          fill.rows(),
+          label,
+          fill.catalogVersion(),
+          source,
+          history,
+          fill.scanned(),
+          fill.throughTs(),
+          null);
     }
   }
 

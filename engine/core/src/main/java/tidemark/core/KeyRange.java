@@ -27,6 +27,13 @@ public record KeyRange(int indexId, byte[] low, byte[] high) {
         && Arrays.compareUnsigned(bytes, offset, end, high, 0, high.length) < 0;
   }
 
+  /** Whether it is all the keys that start with its lower end. */
+  public boolean isPrefix() {
+    return high.length == low.length + 1
+        && high[low.length] == (byte) 0xFF
+        && Arrays.equals(low, 0, low.length, high, 0, low.length);
+  }
+
   public long keyBytes() {
     return (long) low.length + high.length;
   }

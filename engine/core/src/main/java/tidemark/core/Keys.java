@@ -111,6 +111,25 @@ public final class Keys {
     return length <= high.length && Arrays.equals(low, 0, length, high, 0, length) ? length : 0;
   }
 
+  /** How many whole columns the bytes start with. */
+  public static int countColumns(byte[] key) {
+    return countColumns(key, key.length);
+  }
+
+  /** How many columns are the same in every key of a range. */
+  public static int countSharedColumns(KeyRange range) {
+    int shared = Arrays.mismatch(range.low(), range.high());
+    return countColumns(range.low(), Math.max(0, shared));
+  }
+
+  private static int countColumns(byte[] key, int end) {
+    int count = 0;
+    for (int at = 0, length; (length = firstColumnLength(key, at, end - at)) > 0; at += length) {
+      count++;
+    }
+    return count;
+  }
+
   /** A 64-bit hash that is the same in every process. It does not resist chosen collisions. */
   public static long hash(byte[] bytes, int offset, int length) {
     long hash = 0x9E3779B97F4A7C15L * (length + 1);

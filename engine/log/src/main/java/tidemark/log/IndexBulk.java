@@ -16,6 +16,7 @@ public final class IndexBulk {
   private static final long ALL_COLUMNS = -1;
 
   private final long commitTs;
+  private final long firstTs;
   private final int indexId;
   private final long changedColumns;
   private final boolean reordered;
@@ -26,6 +27,7 @@ public final class IndexBulk {
 
   IndexBulk(BulkChange change, int indexId, @Nullable Supplier<RowRewrite> rewrites) {
     this.commitTs = change.commitTs();
+    this.firstTs = change.firstTs();
     this.indexId = indexId;
     this.changedColumns = change.changedColumns();
     this.reordered = change.reorderedIndexes().contains(indexId);
@@ -47,6 +49,10 @@ public final class IndexBulk {
 
   public long commitTs() {
     return commitTs;
+  }
+
+  long firstTs() {
+    return firstTs;
   }
 
   public int indexId() {

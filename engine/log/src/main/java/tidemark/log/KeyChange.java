@@ -90,11 +90,29 @@ public record KeyChange(
     if (inPlace && (shared == 0 || (shared == LATE_COLUMNS && !mayTellApart(filters, scan)))) {
       return false;
     }
-    if (patch != null && (patch.omitted() & filters.columns(scan)) == 0) {
-      return (!isAbsent(before) && mayKeep(patch.oldImage(), filters, scan))
-          || (!isAbsent(after) && mayKeep(patch.newImage(), filters, scan));
-    }
-    return mayKeep(before, filters, scan) || mayKeep(after, filters, scan);
+    return mayKeepBefore(filters, scan) || mayKeepAfter(filters, scan);
+  }
+
+  /** False only if a scan has discarded what the key held before. */
+  public boolean mayKeepBefore(ScanFilters filters, int scan) {
+    return mayKeep(isShownByPatch(filters, scan) ? knownBefore() : before, filters, scan);
+  }
+
+  public boolean mayKeepAfter(ScanFilters filters, int scan) {
+    return mayKeep(isShownByPatch(filters, scan) ? knownAfter() : after, filters, scan);
+  }
+
+  private boolean isShownByPatch(ScanFilters filters, int scan) {
+    return patch != null && (patch.omitted() & filters.columns(scan)) == 0;
+  }
+
+  /** As {@link #before}, but with a patch's image for a row that is unknown. */
+  public byte[] knownBefore() {
+    return patch != null && isUnknown(before) ? patch.oldImage() : before;
+  }
+
+  public byte[] knownAfter() {
+    return patch != null && isUnknown(after) ? patch.newImage() : after;
   }
 
   /** What a patch leaves out is unchanged. A row that is unknown has no columns to compare. */

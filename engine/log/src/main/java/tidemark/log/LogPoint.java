@@ -22,6 +22,9 @@ public final class LogPoint {
   /** An event loop makes that check. */
   private static final int MAX_STEPS_FOR_A_PART = 2_000;
 
+  /** Beyond this, what a read has missed is not worth naming. */
+  private static final int MAX_STEPS_FOR_A_MISS = 20_000;
+
   /** Which indexes there have been since a timestamp. */
   record Indexes(long sinceTs, Predicate<Integer> exists) {
     static final Indexes ALL = new Indexes(0, _ -> true);
@@ -118,42 +121,61 @@ public final class LogPoint {
     return part.covers().stream().anyMatch(cover -> cover.stream().allMatch(isUntouched));
   }
 
-  /**
-   * Whether no commit after one timestamp, and up to another, has touched a range.
-   *
-   * @param countsPassing whether the versions that came and went within a seal count too
-   */
-  public boolean isUntouchedBetween(
-      KeyRange range, long afterTs, long throughTs, boolean countsPassing) {
-    RecentChanges.IndexLog index = log.index(range.indexId());
-    PassingStamps passing = index == null || !countsPassing ? null : index.passing;
-    return isKnownSince(afterTs)
-        && (index == null || index.touchedTs <= afterTs)
-        && (passing == null || !passing.mayBeIn(range, afterTs))
-        && List.of().equals(bulksBetween(range.indexId(), afterTs, throughTs))
-        && new LogCheck(this, MAX_STEPS_FOR_A_PART)
-            .walk(range, afterTs, change -> change.commitTs() > throughTs);
+  /** Those of a read's ranges in which something may have changed after a timestamp. */
+  public List<Scanned> suspectsAmong(List<Scanned> ranges, long afterTs) {
+    if (lastChangeTs <= afterTs) {
+      return List.of();
+    }
+    List<Scanned> suspects = new ArrayList<>(0);
+    if (ranges instanceof ReadRanges packed) {
+      Arrays.stream(suspects(packed, afterTs)).forEach(at -> suspects.add(packed.get(at)));
+    } else {
+      for (Scanned one : ranges) {
+        if (mayHaveChanged(RecentChanges.group(one.range()), afterTs)) {
+          suspects.add(one);
+        }
+      }
+    }
+    return suspects;
   }
 
   /**
-   * The keys of an index that the commits after one timestamp, and up to another, have touched.
-   * Null if the log cannot name them all, or not in a few steps.
+   * The changes that matter to a scan, of the commits after one timestamp and up to another's
+   * token. Null if the log cannot name them all.
    */
-  public @Nullable List<byte[]> keysTouchedBetween(int indexId, long afterTs, long throughTs) {
-    RecentChanges.IndexLog index = log.index(indexId);
-    PassingStamps passing = index == null ? null : index.passing;
-    if ((index != null && index.touchedTs > afterTs)
-        || (passing != null && passing.lastTs() > afterTs)
-        || !List.of().equals(bulksBetween(indexId, afterTs, throughTs))) {
+  public @Nullable List<KeyChange> missedBy(
+      Scanned one, ScanFilters filters, long afterTs, long throughTs) {
+    List<IndexBulk> bulks = bulksBetween(one.range().indexId(), afterTs, throughTs);
+    if (bulks == null
+        || bulks.stream()
+            .anyMatch(bulk -> bulk.firstTs() <= throughTs && bulk.affects(one, filters))) {
       return null;
     }
-    List<KeyChange> changes = changesAfter(KeyRange.all(indexId), afterTs, MAX_STEPS_FOR_A_PART);
-    return changes == null
-        ? null
-        : changes.stream()
-            .filter(change -> change.commitTs() <= throughTs)
-            .map(KeyChange::key)
-            .toList();
+    List<KeyChange> missed = new ArrayList<>(1);
+    LogCheck.Walker collect =
+        change ->
+            change.firstTs() > throughTs
+                || !change.affects(filters, one.scan())
+                || missed.add(change);
+    // A walk finds no chain for an index that has had no change, or that a migration has taken.
+    boolean isWhole =
+        log.index(one.range().indexId()) == null
+            || new LogCheck(this, MAX_STEPS_FOR_A_MISS).walk(one.range(), afterTs, collect);
+    return isWhole ? missed : null;
+  }
+
+  /** The last row that a key has had, if that has changed after a timestamp and is still known. */
+  public byte @Nullable [] lastVersionOf(int indexId, byte[] key, long afterTs) {
+    List<KeyChange> last = new ArrayList<>(1);
+    var _ =
+        new LogCheck(this, MAX_STEPS_FOR_A_PART)
+            .walk(KeyRange.prefix(indexId, key), afterTs, change -> !last.add(change));
+    if (last.isEmpty()) {
+      return null;
+    }
+    KeyChange change = last.getFirst();
+    byte[] row = KeyChange.isAbsent(change.after()) ? change.knownBefore() : change.knownAfter();
+    return KeyChange.isUnknown(row) ? null : row;
   }
 
   private long touchedTs(int indexId) {
@@ -178,8 +200,7 @@ public final class LogPoint {
   boolean hasFollowed(ReadRanges ranges, long ts) {
     return isKnownSince(ts)
         && (ts >= indexes.sinceTs
-            || ranges.toList().stream()
-                .allMatch(one -> indexes.exists.test(one.range().indexId())));
+            || ranges.stream().allMatch(one -> indexes.exists.test(one.range().indexId())));
   }
 
   /** False if a schema change after this point may have taken an index's changes with it. */

@@ -210,7 +210,7 @@ public final class ProvenResult {
   }
 
   public List<Scanned> scanned() {
-    return ranges.toList();
+    return ranges;
   }
 
   public boolean isOf(Query otherQuery, byte[] otherArguments) {

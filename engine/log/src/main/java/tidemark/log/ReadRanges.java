@@ -1,5 +1,6 @@
 package tidemark.log;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -15,7 +16,7 @@ import tidemark.sql.Scanned;
  * The ranges that a result was made from, in a few arrays. A search has hundreds, and few are ever
  * looked at again.
  */
-final class ReadRanges {
+final class ReadRanges extends AbstractList<Scanned> {
   private static final byte[] NO_DRIVING_KEY = new byte[0];
 
   /** An entry's group takes its low bits, and its scan those above. Later scans count as one. */
@@ -90,7 +91,8 @@ final class ReadRanges {
         : scanOf(one) << GROUP_BITS | (group & ((1 << GROUP_BITS) - 1));
   }
 
-  int size() {
+  @Override
+  public int size() {
     return entries.length;
   }
 
@@ -124,7 +126,8 @@ final class ReadRanges {
     return directory.length + encoded.length + (shared == null || shared.retired ? 0 : 1);
   }
 
-  Scanned get(int position) {
+  @Override
+  public Scanned get(int position) {
     int offset = offset(position);
     ByteReader in = new ByteReader(encoded, offset, encoded.length - offset);
     Scanned one = Scanned.readFrom(in);
@@ -139,14 +142,6 @@ final class ReadRanges {
 
   private int offset(int position) {
     return directory[directory.length - entries.length + position];
-  }
-
-  List<Scanned> toList() {
-    List<Scanned> scanned = new ArrayList<>();
-    for (int i = 0; i < size(); i++) {
-      scanned.add(get(i));
-    }
-    return scanned;
   }
 
   /** These and some more. Usually it has them all already. */
@@ -167,7 +162,7 @@ final class ReadRanges {
     if (missing.isEmpty()) {
       return this;
     }
-    List<Scanned> all = toList();
+    List<Scanned> all = new ArrayList<>(this);
     all.addAll(missing);
     return new ReadRanges(all);
   }

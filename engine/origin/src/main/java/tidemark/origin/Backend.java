@@ -25,6 +25,9 @@ public interface Backend {
     return null;
   }
 
+  /** Has the node fetch its log up to a timestamp straight from home, unless it has that. */
+  default void hurryLog(long ts) {}
+
   /** The time at home, in microseconds since 1970; 0 until home has been heard from. */
   long nowMicros();
 

@@ -3,9 +3,11 @@ package tidemark.origin;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.KeyRange;
+import tidemark.log.KeyChange;
 import tidemark.log.LogPoint;
 import tidemark.log.Touch;
+import tidemark.sql.ScanFilters;
+import tidemark.sql.Scanned;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Origin;
 import tidemark.sql.footprint.TablePart;
@@ -36,13 +38,17 @@ public record LogSight(
     return point.isUntouchedSince(tables, ts);
   }
 
-  public boolean isUntouchedBetween(
-      KeyRange range, long afterTs, long throughTs, boolean countsPassing) {
-    return point.isUntouchedBetween(range, afterTs, throughTs, countsPassing);
+  public List<Scanned> suspectsAmong(List<Scanned> ranges, long afterTs) {
+    return point.suspectsAmong(ranges, afterTs);
   }
 
-  public @Nullable List<byte[]> keysTouchedBetween(int indexId, long afterTs, long throughTs) {
-    return point.keysTouchedBetween(indexId, afterTs, throughTs);
+  public @Nullable List<KeyChange> missedBy(
+      Scanned one, ScanFilters filters, long afterTs, long throughTs) {
+    return point.missedBy(one, filters, afterTs, throughTs);
+  }
+
+  public byte @Nullable [] lastVersionOf(int indexId, byte[] key, long afterTs) {
+    return point.lastVersionOf(indexId, key, afterTs);
   }
 
   public boolean isUntouchedSince(TablePart part, long ts) {

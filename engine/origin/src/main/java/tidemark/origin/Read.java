@@ -12,16 +12,9 @@ import tidemark.sql.Call;
  * @param pinnedTs the one snapshot that it must reflect, or 0 for any that is recent enough
  * @param schemaTs the version of a catalog that it must not run below, or 0. It is kept apart from
  *     the token, since it would hide one that a restore has lost.
- * @param isSecondLook whether it only checks an earlier answer, and so counts in no figures
  */
 public record Read(
-    Call call,
-    long token,
-    long maxStalenessNanos,
-    long pinnedTs,
-    long schemaTs,
-    OwnWrites own,
-    boolean isSecondLook) {
+    Call call, long token, long maxStalenessNanos, long pinnedTs, long schemaTs, OwnWrites own) {
   public static final long MAX_STALENESS_NANOS = 2 * Scheduler.SECONDS;
 
   public Read(Call call, long token, long maxStalenessNanos, long pinnedTs) {
@@ -29,18 +22,14 @@ public record Read(
   }
 
   public Read(Call call, long token, long maxStalenessNanos, long pinnedTs, long schemaTs) {
-    this(call, token, maxStalenessNanos, pinnedTs, schemaTs, OwnWrites.NONE, false);
-  }
-
-  public static Read again(Call call, long maxStalenessNanos, long schemaTs) {
-    return new Read(call, 0, maxStalenessNanos, 0, schemaTs, OwnWrites.NONE, true);
+    this(call, token, maxStalenessNanos, pinnedTs, schemaTs, OwnWrites.NONE);
   }
 
   /** The same read in a transaction that has made these writes. */
   public Read beside(OwnWrites writes) {
     return writes.isEmpty()
         ? this
-        : new Read(call, token, maxStalenessNanos, pinnedTs, schemaTs, writes, isSecondLook);
+        : new Read(call, token, maxStalenessNanos, pinnedTs, schemaTs, writes);
   }
 
   public boolean isPinnedBelow(long ts) {

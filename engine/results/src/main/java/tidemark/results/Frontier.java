@@ -1,6 +1,5 @@
 package tidemark.results;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.log.LogPoint;
 import tidemark.log.ProvenResult;
@@ -68,12 +67,8 @@ public final class Frontier {
   }
 
   /** A kept result of one of its queries, to pass on. */
-  public Fill toFill(ProvenResult result, boolean withProof) {
+  public Fill toFill(ProvenResult result) {
     return new Fill(
-        result.rows(),
-        withProof ? result.scanned() : List.of(),
-        catalog().version(),
-        result.fromTs(),
-        result.throughTs());
+        result.rows(), result.scanned(), catalog().version(), result.fromTs(), result.throughTs());
   }
 }

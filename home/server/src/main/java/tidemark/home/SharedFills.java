@@ -83,7 +83,7 @@ final class SharedFills {
     if (kept != null) {
       kept.extend(new LogCheck(frontier.point()), Long.MAX_VALUE);
       if (!kept.isClosed() && kept.throughTs() >= floorTs) {
-        reply.succeed(frontier.toFill(kept, /* withProof= */ true));
+        reply.succeed(frontier.toFill(kept));
         return;
       }
     }

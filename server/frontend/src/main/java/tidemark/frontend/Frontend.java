@@ -50,11 +50,11 @@ import tidemark.frontend.queries.Tallies;
 import tidemark.frontend.routing.builtin.Parsers;
 import tidemark.frontend.routing.builtin.Sessions;
 import tidemark.frontend.routing.kept.KeptAnswers;
+import tidemark.frontend.routing.saves.SharedReads;
 import tidemark.frontend.routing.session.Audits;
 import tidemark.frontend.routing.session.ExportedSnapshots;
 import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.session.StandbyUse;
-import tidemark.frontend.routing.state.LoadShapes;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.uplink.RehearsalUplink;
 import tidemark.frontend.uplink.SharedTokens;
@@ -184,7 +184,7 @@ public final class Frontend {
   /** Lets its ports serve in front of PostgreSQL. Call it before they listen. */
   public void routeThrough(Uplink uplink, Metrics metrics, Audits audits, KeptAnswers kept) {
     ExportedSnapshots exported = new ExportedSnapshots();
-    LoadShapes loadShapes = new LoadShapes(metrics);
+    SharedReads sharedReads = new SharedReads();
     backends.forEach(
         (each, reached) ->
             routings.put(
@@ -198,7 +198,7 @@ public final class Frontend {
                     audits,
                     kept,
                     exported,
-                    loadShapes,
+                    sharedReads,
                     new SplittableRandom(new SecureRandom().nextLong()))));
     Drill.maybeStart();
     sqlPorts.forEach((each, port) -> port.routeWith(Objects.requireNonNull(routings.get(each))));

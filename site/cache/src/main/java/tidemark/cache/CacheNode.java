@@ -248,6 +248,11 @@ public final class CacheNode implements Backend {
   }
 
   @Override
+  public void hurryLog(long ts) {
+    feed.hurry(ts);
+  }
+
+  @Override
   public long nowMicros() {
     return feed.nowMicros();
   }
@@ -417,17 +422,13 @@ public final class CacheNode implements Backend {
         fail(OwnWrites.met());
         return;
       }
-      if (!read.isSecondLook()) {
-        entrance.onAnswer(source);
-      }
+      entrance.onAnswer(source);
       reply.succeed(answer.toResult(read.pinnedTs(), source));
     }
 
     @Override
     public void fail(SqlException error) {
-      if (!read.isSecondLook()) {
-        entrance.onError(error, holdings != null && holdings.log.catalog().origin() != null);
-      }
+      entrance.onError(error, holdings != null && holdings.log.catalog().origin() != null);
       reply.fail(error);
     }
   }

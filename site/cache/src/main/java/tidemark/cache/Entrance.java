@@ -75,7 +75,7 @@ final class Entrance {
     long deadlineNanos = arrivalNanos - waitedNanos + HomeClient.PATIENCE_NANOS;
     Demand demand = new Demand(read.call(), floor, read.pinnedTs(), deadlineNanos, sink);
     demand.mayHop = true;
-    demand.wantsProof = !read.own().isEmpty();
+
     return demand;
   }
 

@@ -186,6 +186,11 @@ final class Race {
       }
 
       @Override
+      public long pinnedColumns(int scan) {
+        return of(scan).pinnedColumns(ownNumber(scan));
+      }
+
+      @Override
       public boolean mayTellApart(int scan, byte[] before, byte[] after) {
         return of(scan).mayTellApart(ownNumber(scan), before, after);
       }

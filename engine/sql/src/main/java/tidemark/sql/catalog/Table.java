@@ -120,6 +120,24 @@ public record Table(
     return key.toBytes();
   }
 
+  /** The primary key of the row that has a key in one of the indexes. */
+  public byte[] primaryKeyIn(Index index, byte[] key) {
+    if (index.id() == primaryKey().id()) {
+      return key;
+    }
+    List<Integer> order = keyColumns(index);
+    int[] starts = new int[order.size() + 1];
+    for (int i = 0; i < order.size(); i++) {
+      starts[i + 1] = starts[i] + Keys.firstColumnLength(key, starts[i], key.length - starts[i]);
+    }
+    ByteWriter primary = new ByteWriter(key.length);
+    for (Integer column : primaryKey().columns()) {
+      int at = index.positionOf(column) >= 0 ? index.positionOf(column) : order.lastIndexOf(column);
+      primary.raw(key, starts[at], starts[at + 1] - starts[at]);
+    }
+    return primary.toBytes();
+  }
+
   /** The columns that differ, as {@link #bit}s. All of them if either row is null or gone. */
   public long changedColumns(byte @Nullable [] oldRow, byte @Nullable [] newRow) {
     if (oldRow == null || newRow == null || isGone(oldRow, 0)) {

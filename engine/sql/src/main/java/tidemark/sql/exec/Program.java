@@ -27,14 +27,15 @@ public record Program(
   /**
    * The rows and columns of its ranges that a scan depends on.
    *
+   * @param pinned those of its columns that a condition gives one value
    * @param positions those of all its columns; null unless some share the top bit
    * @param conditions those that use nothing but the scan's own row and the call
    * @param loader decodes the columns of the conditions
    */
   public record Dependency(
-      long columns, @Nullable BitSet positions, Expr[] conditions, RowLoader loader) {
+      long columns, long pinned, @Nullable BitSet positions, Expr[] conditions, RowLoader loader) {
     public static final Dependency EVERYTHING =
-        new Dependency(Rows.ALL_COLUMNS, null, new Expr[0], RowLoader.NONE);
+        new Dependency(Rows.ALL_COLUMNS, 0, null, new Expr[0], RowLoader.NONE);
   }
 
   public ScanFilters filters(Call call) {
@@ -45,6 +46,11 @@ public record Program(
       @Override
       public long columns(int scan) {
         return scans.get(scan).columns;
+      }
+
+      @Override
+      public long pinnedColumns(int scan) {
+        return scans.get(scan).pinned;
       }
 
       @Override

@@ -29,6 +29,16 @@ sealed interface Bounds {
     return value instanceof Opaque ? Any.VALUE : new Among(List.of(Keys.of(value)));
   }
 
+  /** False only if the value with these key bytes is outside them. */
+  default boolean admits(byte[] value) {
+    return switch (this) {
+      case Any _ -> true;
+      case Among(var values) -> values.stream().anyMatch(each -> Arrays.equals(each, value));
+      case Between(long low, long high) ->
+          Keys.decode(value).getFirst() instanceof Long number && low <= number && number <= high;
+    };
+  }
+
   /** Bounds that hold wherever both of these do. */
   default Bounds and(Bounds other) {
     if (this instanceof Between one && other instanceof Between two) {

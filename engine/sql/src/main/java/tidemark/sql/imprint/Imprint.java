@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
+import tidemark.core.Keys;
 import tidemark.core.Rows;
 import tidemark.sql.ScanFilters;
 import tidemark.sql.Scanned;
@@ -106,6 +107,45 @@ public final class Imprint {
       }
     }
     return false;
+  }
+
+  /** False only if no row that it changes has a key in this range, before or after. */
+  public boolean mayReach(KeyRange range) {
+    return Arrays.stream(ranges).anyMatch(range::overlaps);
+  }
+
+  public boolean isInsert() {
+    return before.isEmpty();
+  }
+
+  /** False only if it inserts no row that has these key bytes in the columns at these positions. */
+  public boolean mayInsert(List<Integer> columns, List<byte[]> values) {
+    return isInsert()
+        && IntStream.range(0, columns.size())
+            .allMatch(i -> after.get(columns.get(i)).admits(values.get(i)));
+  }
+
+  /** The primary key of the one row that it updates in place; null if it may do anything else. */
+  public byte @Nullable [] updatedKey() {
+    KeyRange row = onlyRow();
+    return row == null || reorders[0] ? null : row.low();
+  }
+
+  /**
+   * Whether an update may give one of these columns another value than a stored row has.
+   *
+   * @param row null if it is not known
+   */
+  public boolean mayReplace(long columns, byte @Nullable [] row) {
+    @Nullable Object @Nullable [] values = row == null ? null : table.decode(row, 0, row.length);
+    return table
+        .visiblePositions()
+        .filter(i -> (columns & changedColumns & Table.bit(i)) != 0)
+        .anyMatch(
+            i ->
+                values == null
+                    || !(after.get(i) instanceof Bounds.Among given
+                        && given.admits(Keys.of(values[i]))));
   }
 
   /** The primary key of the one row that it updates or deletes; null if there may be others. */

@@ -33,7 +33,7 @@ public final class Imprints {
   /** The columns that may have other names or types by now, as {@link Table#bit}s. */
   private final long doubtful;
 
-  private Imprints(Targets.Target target, long alteredNumbers, GivenValues values) {
+  Imprints(Targets.Target target, long alteredNumbers, GivenValues values) {
     table = target.table();
     generated = target.generated();
     this.values = values;
@@ -144,7 +144,7 @@ public final class Imprints {
 
   private @Nullable List<Imprint> of(Command.Modify modify) {
     List<Bounds> selected = unbounded();
-    narrow(selected, modify.where(), modify.alias());
+    var _ = narrow(selected, modify.where(), modify.alias());
     Imprint imprint =
         modify.assignments().isEmpty()
             ? new Imprint(table, Rows.ALL_COLUMNS, selected, List.of())
@@ -176,35 +176,52 @@ public final class Imprints {
     return new Imprint(table, changed, before, after);
   }
 
-  private void narrow(List<Bounds> row, @Nullable Node condition, String alias) {
-    switch (condition) {
-      case Node.Junction(boolean and, List<Node> operands) when and ->
-          operands.forEach(operand -> narrow(row, operand, alias));
-      case Node.Compare(Comparison comparison, Node left, Node right) -> {
-        narrow(row, left, alias, column -> values.compared(comparison, right, column));
-        narrow(row, right, alias, column -> values.compared(comparison.mirrored(), left, column));
+  /** Gives whether the bounds now say all that the condition does. */
+  boolean narrow(List<Bounds> row, @Nullable Node condition, String alias) {
+    return switch (condition) {
+      case null -> true;
+      case Node.Junction(boolean and, List<Node> operands) when and -> {
+        boolean isExact = true;
+        for (Node operand : operands) {
+          isExact &= narrow(row, operand, alias);
+        }
+        yield isExact;
       }
+      case Node.Compare(Comparison comparison, Node left, Node right) ->
+          narrow(row, left, alias, column -> values.compared(comparison, right, column))
+              || narrow(
+                  row,
+                  right,
+                  alias,
+                  column -> values.compared(comparison.mirrored(), left, column));
       case Node.InList(Node operand, List<Node> items) ->
           narrow(row, operand, alias, column -> values.among(items, column));
       case Node.Quantified(Comparison comparison, boolean all, Node left, Node right)
           when comparison == Comparison.EQUAL && !all ->
           narrow(row, left, alias, column -> values.amongElements(right, column));
-      case null, default -> {}
-    }
+      default -> false;
+    };
   }
 
-  private void narrow(
+  private boolean narrow(
       List<Bounds> row, Node operand, String alias, Function<Column, Bounds> boundsOf) {
-    if (operand instanceof Node.ColumnName(String relation, String name)
-        && (relation == null || relation.equals(alias))) {
-      int position = position(name);
-      if (position >= 0) {
-        row.set(position, row.get(position).and(boundsOf.apply(table.columns().get(position))));
-      }
+    int position =
+        operand instanceof Node.ColumnName(String relation, String name)
+                && (relation == null || relation.equals(alias))
+            ? position(name)
+            : -1;
+    if (position < 0) {
+      return false;
     }
+    Bounds earlier = row.get(position);
+    Bounds added = boundsOf.apply(table.columns().get(position));
+    row.set(position, earlier.and(added));
+    return !(added instanceof Bounds.Any)
+        && (earlier instanceof Bounds.Any
+            || (earlier instanceof Bounds.Between && added instanceof Bounds.Between));
   }
 
-  private List<Bounds> unbounded() {
+  List<Bounds> unbounded() {
     return new ArrayList<>(Collections.nCopies(table.columns().size(), Bounds.Any.VALUE));
   }
 }

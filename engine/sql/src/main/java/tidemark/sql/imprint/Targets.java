@@ -7,11 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tidemark.sql.ColumnSource;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Definitions;
-import tidemark.sql.catalog.Origin;
-import tidemark.sql.catalog.Reaction;
 import tidemark.sql.catalog.Table;
 
 /** Finds the tables of one catalog that a write's target may be. It is for one thread. */
@@ -19,31 +18,42 @@ public final class Targets {
   private static final Set<String> OPERATORS = Set.of("=", "<", "<=", ">", ">=");
   private static final int MAX_NAMES = 4_096;
 
-  /** A table, PostgreSQL's number for each of its columns, and the positions of generated ones. */
-  public record Target(Table table, List<Integer> numbers, List<Integer> generated) {}
+  /**
+   * A mirrored table as PostgreSQL knows it.
+   *
+   * @param numbers its {@code attnum} for each column
+   * @param generated the positions of the generated columns
+   */
+  public record Target(
+      Table table,
+      long oid,
+      String schema,
+      String name,
+      boolean hasPolicies,
+      List<Integer> numbers,
+      List<Integer> generated) {
+    /** That of its primary index, by which the site knows it. */
+    public int id() {
+      return table.primaryKey().id();
+    }
+
+    public String fullName() {
+      return schema + "." + name;
+    }
+  }
 
   private final Catalog catalog;
-  private final List<Definitions.Schema> schemas;
-  private final boolean hasReactionsToReads;
+  private final Map<String, Definitions.Schema> schemas;
+  private final boolean mayCompareOtherwise;
   private final Map<String, List<Target>> byName = new HashMap<>();
+
+  /** Filled at the first {@link #ofTable}. */
+  private final Map<Integer, Target> byId = new HashMap<>();
 
   public Targets(Catalog catalog) {
     this.catalog = catalog;
-    Origin origin = catalog.origin();
-    schemas =
-        origin == null || mayCompareOtherwise(origin.definitions())
-            ? List.of()
-            : List.copyOf(origin.definitions().schemas().values());
-    hasReactionsToReads =
-        origin != null
-            && origin.definitions().reactions().values().stream()
-                .flatMap(List::stream)
-                .anyMatch(Reaction::isToReads);
-  }
-
-  /** Whether a view or a policy calls a volatile routine as it is read. */
-  public boolean hasReactionsToReads() {
-    return hasReactionsToReads;
+    schemas = Definitions.of(catalog).schemas();
+    mayCompareOtherwise = mayCompareOtherwise(Definitions.of(catalog));
   }
 
   /** Whether an operator or a cast of the users' could stand in for a built-in comparison. */
@@ -62,22 +72,62 @@ public final class Targets {
     if (byName.size() == MAX_NAMES) {
       byName.clear();
     }
-    return byName.computeIfAbsent(name, this::find);
+    return byName.computeIfAbsent(name, this::findAll);
   }
 
-  private List<Target> find(String name) {
+  /** The table that a name means on a search path. Null if imprints would not cover it. */
+  public @Nullable Target find(String name, List<String> searchPath) {
+    for (String schema : mayCompareOtherwise ? List.<String>of() : searchPath) {
+      Definitions.Schema found = schemas.get(schema);
+      Definitions.Entry entry = found == null ? null : found.relations().get(name);
+      if (entry != null) {
+        return entry instanceof Definitions.Mirrored table
+            ? ofTable(catalog.requireTable(table.name()).primaryKey().id())
+            : null;
+      }
+    }
+    return null;
+  }
+
+  /** By the id of its primary index. */
+  public @Nullable Target ofTable(int id) {
+    if (byId.isEmpty()) {
+      schemas.forEach(
+          (schema, contents) ->
+              contents
+                  .relations()
+                  .forEach(
+                      (name, entry) -> {
+                        if (entry instanceof Definitions.Mirrored table) {
+                          Target target = targetOf(schema, name, table);
+                          byId.put(target.id(), target);
+                        }
+                      }));
+    }
+    return byId.get(id);
+  }
+
+  private Target targetOf(String schema, String name, Definitions.Mirrored mirrored) {
+    List<ColumnSource> columns = mirrored.columns();
+    return new Target(
+        catalog.requireTable(mirrored.name()),
+        columns.stream().mapToLong(ColumnSource::table).max().orElse(0),
+        schema,
+        name,
+        mirrored.security() != null,
+        columns.stream().map(ColumnSource::number).toList(),
+        IntStream.range(0, columns.size())
+            .filter(position -> columns.get(position).isGenerated())
+            .boxed()
+            .toList());
+  }
+
+  private List<Target> findAll(String name) {
     List<Target> tables = new ArrayList<>();
-    for (Definitions.Schema schema : schemas) {
-      Definitions.Entry entry = schema.relations().get(name);
-      if (entry instanceof Definitions.Mirrored mirrored) {
-        tables.add(
-            new Target(
-                catalog.requireTable(mirrored.name()),
-                mirrored.columns().stream().map(ColumnSource::number).toList(),
-                IntStream.range(0, mirrored.columns().size())
-                    .filter(position -> mirrored.columns().get(position).isGenerated())
-                    .boxed()
-                    .toList()));
+    for (Map.Entry<String, Definitions.Schema> schema : schemas.entrySet()) {
+      Definitions.Entry entry = schema.getValue().relations().get(name);
+      if (entry instanceof Definitions.Mirrored mirrored && !mayCompareOtherwise) {
+        tables.add(targetOf(schema.getKey(), name, mirrored));
       } else if (entry != null) {
         return List.of();
       }

@@ -10,8 +10,10 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tidemark.sql.Comparison;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.exec.Access;
+import tidemark.sql.exec.Condition;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.HashedRows;
 import tidemark.sql.exec.Membership;
@@ -340,8 +342,23 @@ public final class JoinPlan {
     access.keyColumns().forEach(columns::set);
     return new Program.Dependency(
         columns.stream().mapToLong(Table::bit).reduce(0, (a, b) -> a | b),
+        pinnedBy(own, relation),
         columns.length() >= Long.SIZE ? columns : null,
         own.toArray(Expr[]::new),
         RowLoader.of(relation, Expr.slotsOf(own)));
+  }
+
+  private static long pinnedBy(List<Expr> conditions, Relation relation) {
+    BitSet slots = new BitSet();
+    for (Expr condition : conditions) {
+      if (condition instanceof Condition.Compare(Comparison comparison, Expr left, Expr right)
+          && comparison == Comparison.EQUAL
+          && (left instanceof Expr.Slot
+              ? !right.depends(Expr.ON_ROW)
+              : right instanceof Expr.Slot && !left.depends(Expr.ON_ROW))) {
+        condition.addSlots(slots);
+      }
+    }
+    return relation.columnsAmong(slots).stream().mapToLong(Table::bit).reduce(0, (a, b) -> a | b);
   }
 }

@@ -103,8 +103,7 @@ public final class Router extends RoutedSession {
     state = settings.first;
     followedProfile = initial.settings.profile;
     passage = new Passage(this);
-    repeats =
-        new Repeats(this, routing, admission, timeouts::onRepeats, passage.overwrites::onRepeated);
+    repeats = new Repeats(this, routing, admission, timeouts::onRepeats);
     standby = new StandbyRoute(this, passage);
   }
 
@@ -120,8 +119,7 @@ public final class Router extends RoutedSession {
         || isReplying()
         || waitingSinceNanos != 0
         || isPaused
-        || passage.signals.isSearching()
-        || passage.overwrites.waitedNanos() != 0;
+        || passage.signals.isSearching();
   }
 
   @Override
@@ -178,7 +176,7 @@ public final class Router extends RoutedSession {
   public long heldBytes() {
     return super.heldBytes()
         + passage.heldBytes()
-        + passage.overwrites.heldBytes()
+        + reads.heldBytes()
         + unsentBytes
         + fetchedBytes()
         + (long) state.cursors.size() * LocalCursor.MAX_BYTES;
@@ -207,7 +205,7 @@ public final class Router extends RoutedSession {
       passage.noteHangUp();
     }
     passage.close();
-    passage.overwrites.close();
+    reads.close();
     standby.close();
     timeouts.stop();
     handOver.stop();
@@ -288,9 +286,7 @@ public final class Router extends RoutedSession {
       wakeSoon();
       return false;
     }
-    if (!state.skipsToSync && passage.overwrites.holdsBack(group)) {
-      return false;
-    }
+
     if (!passage.isBusy()) {
       return tryHere(requests, group);
     }
@@ -398,7 +394,7 @@ public final class Router extends RoutedSession {
     run.commit(startNanos);
     admission.onAnswered(startNanos);
     state = run.state;
-    passage.overwrites.onAnswered(run.given, state);
+
     if (mayBeRepeated && !run.hasFailed && RowFormat.isSmall(run.reads.bytes())) {
       repeats.learn(inbox);
     }
@@ -570,8 +566,7 @@ public final class Router extends RoutedSession {
             turnNanos(),
             routing.nowNanos(),
             ActingRole.userOf(state.settings));
-    long leftNanos =
-        PATIENCE_NANOS - earlierNanos - waitedNanos() - passage.overwrites.waitedNanos();
+    long leftNanos = PATIENCE_NANOS - earlierNanos - waitedNanos();
     passage.send(group, why, isFallback, overdue > 0 ? Pipe.NO_WAIT_NANOS : leftNanos);
     boolean isStillDue = isCancelled && !passage.cancel();
     if (isFallback && waitedNanos() > SITE_WAIT_NANOS) {
@@ -595,7 +590,7 @@ public final class Router extends RoutedSession {
 
   private void finish(List<WaitingMessage> group) {
     overdue = Math.max(0, overdue - group.size());
-    passage.overwrites.onGroupGone();
+
     standby.onGroupGone();
     timeouts.onGroupTaken(group.getLast().type);
     inbox.remove(group.size());

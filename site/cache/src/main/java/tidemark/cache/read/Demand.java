@@ -15,7 +15,7 @@ import tidemark.sql.Call;
 public final class Demand {
   /** Takes a read's outcome. */
   public interface Sink {
-    /** The answer's fill has its scanned ranges only if the demand wants its proof. */
+
     void deliver(HomeRead.Answer answer, Source source);
 
     void fail(SqlException error);
@@ -50,7 +50,6 @@ public final class Demand {
   /** Whether it may still be passed to another node of the site. */
   public boolean mayHop;
 
-  public boolean wantsProof;
   boolean hasWaitedForLog;
 
   /** How often rows have been gathered from neighbours for it. */

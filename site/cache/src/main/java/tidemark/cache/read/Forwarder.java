@@ -73,14 +73,14 @@ final class Forwarder {
           long deadlineNanos = scheduler.nowNanos() + HomeClient.PATIENCE_NANOS;
           Floor floor = read.floor().entering(route.branch());
           Demand demand = new Demand(read.call(), floor, read.pinnedTs(), deadlineNanos, sink);
-          demand.wantsProof = in.bool();
+
           demand.waitedFor(Source.SITE);
           resolver.accept(demand);
         });
   }
 
   /** Fails with {@link Neighbours#NO_ANSWER} if the owner has gone or is too slow. */
-  void toOwner(Peer owner, Demand demand, boolean withProof, Demand.Sink sink) {
+  void toOwner(Peer owner, Demand demand, Demand.Sink sink) {
     long timeoutNanos =
         Math.min(
             2 * route.roundTripNanos() + OWNER_MARGIN_NANOS,
@@ -90,7 +90,7 @@ final class Forwarder {
         Neighbours.Ask.READ,
         out -> {
           demand.toRequest().leaving(route.branch()).writeTo(out);
-          out.varLong(Math.max(0, timeoutNanos)).bool(withProof);
+          out.varLong(Math.max(0, timeoutNanos));
         },
         timeoutNanos,
         in ->

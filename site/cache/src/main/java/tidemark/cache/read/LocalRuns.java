@@ -163,8 +163,7 @@ final class LocalRuns {
               : new ProvenResult(query, demand.call, rows, scanned, fromTs, ts, checkSteps);
       lookup.held().results.put(lookup.key(), result);
     }
-    return new Attempt.Answered(
-        new Fill(rows, demand.wantsProof ? scanned : List.of(), catalogVersion, fromTs, ts));
+    return new Attempt.Answered(new Fill(rows, scanned, catalogVersion, fromTs, ts));
   }
 
   /**

@@ -28,10 +28,10 @@ record Lookup(
   }
 
   void deliverKept(Demand demand) {
-    demand.deliver(keptFill(demand));
+    demand.deliver(keptFill());
   }
 
-  Fill keptFill(Demand demand) {
-    return frontier.toFill(Objects.requireNonNull(kept), demand.wantsProof);
+  Fill keptFill() {
+    return frontier.toFill(Objects.requireNonNull(kept));
   }
 }

@@ -39,7 +39,7 @@ public final class LoopReads {
 
   private Attempt attempt(Lookup lookup, Demand demand) {
     if (lookup.settles(demand)) {
-      return new Attempt.Answered(lookup.keptFill(demand));
+      return new Attempt.Answered(lookup.keptFill());
     }
     if (!holdsRows || demand.floor.ts() > lookup.frontier().ts() || heavy.isHeavy(demand.call)) {
       return new Attempt.Lacking(List.of());

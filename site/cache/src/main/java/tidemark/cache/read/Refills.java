@@ -106,7 +106,7 @@ final class Refills {
       running.put(key, refill);
     }
     if (owner != null) {
-      forwarder.toOwner(owner, demand, keeps || demand.wantsProof, refill);
+      forwarder.toOwner(owner, demand, refill);
     } else {
       refill.gatherOrGoHome(demand, gaps);
     }

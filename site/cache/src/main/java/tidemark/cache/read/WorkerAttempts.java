@@ -67,7 +67,7 @@ final class WorkerAttempts {
               }
               Attempt attempt =
                   current.settles(demand)
-                      ? new Attempt.Answered(current.keptFill(demand))
+                      ? new Attempt.Answered(current.keptFill())
                       : runs.run(current, demand, () -> wantsGaps, noting, stored);
               shapes.record(demand.call, overran[0]);
               return orTooSlow(attempt, demand, interest);

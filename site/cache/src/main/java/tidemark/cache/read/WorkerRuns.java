@@ -139,7 +139,7 @@ final class WorkerRuns {
   private void settle(Demand waiter, Attempt attempt, boolean ranIt) {
     switch (attempt) {
       case Attempt.Answered(var fill)
-          when ranIt || (!waiter.wantsProof && waiter.accepts(fill.fromTs(), fill.throughTs())) ->
+          when ranIt || waiter.accepts(fill.fromTs(), fill.throughTs()) ->
           waiter.deliver(fill);
       case Attempt.Failed(var error, long ts) when ts >= waiter.floor.ts() ->
           waiter.sink.fail(error);

@@ -24,10 +24,10 @@ import tidemark.frontend.postgres.SqlPort;
 import tidemark.frontend.queries.Tallies;
 import tidemark.frontend.routing.builtin.Sessions;
 import tidemark.frontend.routing.kept.KeptAnswers;
+import tidemark.frontend.routing.saves.SharedReads;
 import tidemark.frontend.routing.session.Audits;
 import tidemark.frontend.routing.session.ExportedSnapshots;
 import tidemark.frontend.routing.session.Routing;
-import tidemark.frontend.routing.state.LoadShapes;
 import tidemark.frontend.uplink.SharedTokens;
 import tidemark.frontend.uplink.Uplink;
 import tidemark.gateway.GatewayService;
@@ -307,7 +307,7 @@ final class Deployment {
             new Audits(0, metrics),
             new KeptAnswers(1 << 20, metrics),
             new ExportedSnapshots(),
-            new LoadShapes(metrics),
+            new SharedReads(),
             random));
     return new Door(node, port, () -> cache.catalogAt(0) != null);
   }

@@ -74,7 +74,7 @@ final class BuiltInSession extends ClientSession<Message> {
     runner =
         new StatementRunner(sessions, new Parameters(identity, initial, state), wake, courtesy);
     conversation = new Conversation(this, runner, sessions.formats);
-    repeats = new Repeats(this, sessions, null, () -> {}, null);
+    repeats = new Repeats(this, sessions, null, () -> {});
     longTexts = new LongTexts(sessions, courtesy, wake);
   }
 

@@ -110,6 +110,7 @@ final class Prepared {
               settings.zone(),
               zoneName,
               null,
+              null,
               null);
       plain = known;
     }

@@ -3,10 +3,13 @@ package tidemark.frontend.routing.kept;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Rows;
 import tidemark.core.SqlType;
 import tidemark.origin.LogSight;
 import tidemark.sql.Shape;
+import tidemark.sql.catalog.Catalog;
 import tidemark.sql.footprint.Footprint;
 import tidemark.sql.footprint.TablePart;
 
@@ -50,6 +53,16 @@ public final class Dependencies {
     parts.forEach(part -> wholes.remove(part.table()));
     wholes.addAll(ofDescription(footprint).wholes);
     return new Dependencies(List.copyOf(wholes), parts);
+  }
+
+  /** All rows that the answer may depend on. */
+  public List<TablePart> rows(Catalog catalog) {
+    return Stream.concat(
+            parts.stream(),
+            wholes.stream()
+                .filter(id -> catalog.tableOfIndex(id) != null)
+                .map(id -> new TablePart(id, Rows.ALL_COLUMNS, List.of())))
+        .toList();
   }
 
   boolean areUntouchedIn(LogSight sight, long sinceTs) {

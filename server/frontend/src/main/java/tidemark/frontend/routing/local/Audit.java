@@ -6,7 +6,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
-import tidemark.frontend.routing.overwrite.Aside;
 import tidemark.frontend.routing.proofs.PostgresSettings;
 import tidemark.frontend.routing.proofs.Verdict;
 import tidemark.frontend.routing.session.Audits.Outcome;

@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.frontend.queries.Place;
-import tidemark.frontend.routing.overwrite.Asked;
 import tidemark.frontend.routing.passage.Descriptions;
 import tidemark.frontend.routing.proofs.PostgresSettings;
 import tidemark.frontend.routing.requests.Portal;
@@ -45,7 +44,7 @@ final class Consultation {
     Bound(RoutedStatement statement, WaitingMessage bind, PostgresSettings settings) {
       this.statement = statement;
       this.bind = bind;
-      asked = new Asked(settings, statement.text, 0, statement, bind);
+      asked = new Asked(settings, statement.text, statement, bind);
     }
   }
 
@@ -114,7 +113,7 @@ final class Consultation {
     Finding finding = find(text, new Inquiry.Simple());
     if (finding != null) {
       run.steps.add(stepOf(finding.replies().columns()));
-      sendRows(finding, new Asked(state.settings, text, 0, null, null));
+      sendRows(finding, new Asked(state.settings, text, null, null));
     }
     return true;
   }
@@ -198,7 +197,7 @@ final class Consultation {
       // Drivers ask for one row when they want no more. Any other limit is a page's size.
       run.queries.hasSuspended |= !findings.hasSnapshot() || request.maxRows > 1;
     }
-    sendRows(finding, portal.asked.limitedTo(maxRows));
+    sendRows(finding, portal.asked);
   }
 
   private void describe(RoutedStatement statement) {
@@ -210,7 +209,7 @@ final class Consultation {
         run.steps.add(stepOf(message));
         run.onCommit.add(() -> statement.remember(message));
       }
-      keepLater(finding, new Asked(state.settings, statement.text, 0, statement, null));
+      keepLater(finding, new Asked(state.settings, statement.text, statement, null));
     }
   }
 
@@ -250,12 +249,7 @@ final class Consultation {
   }
 
   private void sendRows(Finding finding, Asked asked) {
-    StandbyLoads.note(
-        finding,
-        asked,
-        run,
-        run.reads.mayFeedWrite() && !findings.isReadOnlyHere(),
-        client.hasWrittenTable);
+    StandbyReads.note(client, run, finding, asked, findings.isReadOnlyHere());
     keepLater(finding, asked);
     state.snapshot = State.NO_SNAPSHOT;
     state.raiseToken(finding.tokenTs());

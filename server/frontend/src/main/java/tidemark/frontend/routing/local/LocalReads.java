@@ -170,15 +170,9 @@ public final class LocalReads {
     return state.status == 'T' || (lastOfGroup != null && !Awaited.endsGroup(lastOfGroup.type));
   }
 
-  /** Whether too many transactions have failed for overwriting a stale answer to such a query. */
-  boolean mustBeFresh(String shape) {
-    return client.retries(shape)
-        || (mayFeedWrite()
-            && routing.loadShapes.mustBeFresh(client.admission, shape, client.triedNanos));
-  }
-
-  private long stalenessNanosOf(String shape) {
-    return mustBeFresh(shape) || client.awaits(shape) ? 0 : state.stalenessNanos();
+  /** Whether a read of these tables is likely to be the retry after a stale save. */
+  boolean mustBeFresh(List<Integer> tables) {
+    return client.reads.mustBeFresh(tables);
   }
 
   /** The rows, or null if they have not come. */
@@ -190,7 +184,7 @@ public final class LocalReads {
     if (readsClock) {
       shareToken(verdict.tables, fetch);
     }
-    if (snapshot.isTaken() && client.retries(verdict.shape.sql())) {
+    if (snapshot.isTaken() && mustBeFresh(verdict.served.tables())) {
       throw Reasons.because("it has to be fresh, and its transaction's snapshot may not be");
     }
     Fetch.Pin pin = snapshot.isTaken() ? snapshot.pinFor(fetch, sharedTs()) : null;
@@ -221,7 +215,7 @@ public final class LocalReads {
         return null;
       }
       long stalenessNanos =
-          pin == null ? stalenessNanosOf(verdict.shape.sql()) : state.stalenessNanos();
+          pin == null && mustBeFresh(verdict.served.tables()) ? 0 : state.stalenessNanos();
       Fetch<ReadResult> asked = new Fetch<>(verdict, token, stalenessNanos);
       request.keep(index, asked);
       asked.isEarly = isAhead;

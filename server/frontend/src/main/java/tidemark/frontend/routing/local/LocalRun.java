@@ -10,9 +10,7 @@ import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
-import tidemark.frontend.routing.overwrite.Aside;
-import tidemark.frontend.routing.overwrite.Asked;
-import tidemark.frontend.routing.overwrite.Given;
+import tidemark.frontend.routing.kept.Dependencies;
 import tidemark.frontend.routing.passage.Passage;
 import tidemark.frontend.routing.proofs.PostgresSettings;
 import tidemark.frontend.routing.proofs.Verdict;
@@ -23,6 +21,8 @@ import tidemark.frontend.routing.requests.Portals;
 import tidemark.frontend.routing.requests.RoutedStatement;
 import tidemark.frontend.routing.requests.Step;
 import tidemark.frontend.routing.requests.WaitingMessage;
+import tidemark.frontend.routing.saves.Extent;
+import tidemark.frontend.routing.saves.SiteRead;
 import tidemark.frontend.routing.session.RoutedSession;
 import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.session.Run;
@@ -38,6 +38,7 @@ import tidemark.origin.ReadResult;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.ResultRows;
+import tidemark.sql.footprint.TablePart;
 import tidemark.sql.syntax.Statement;
 
 /**
@@ -71,9 +72,6 @@ public final class LocalRun extends Run<WaitingMessage> {
 
   /** Whether it has answered with an error. */
   public boolean hasFailed;
-
-  /** The reads of tables that it has answered. */
-  public final List<Given> given = new ArrayList<>(0);
 
   private final RoutedSession client;
   private final Routing routing;
@@ -300,11 +298,7 @@ public final class LocalRun extends Run<WaitingMessage> {
     admitSavepoint(planned, query);
     ResultRows rows = commands.execute(planned, arguments, Formats.TEXT, query, index);
     if (rows != null || planned.phrase() instanceof Phrase.Declare) {
-      noteGiven(
-          new Asked(state.settings, query.text(), index, null, null),
-          planned,
-          Formats.TEXT,
-          query.fetch(index));
+      noteRead(query.fetch(index));
     }
     if (rows != null && isAlone && routing.audits.draws(routing.random)) {
       queries.audit(List.of(query.message), planned, arguments, Formats.TEXT, rows);
@@ -313,24 +307,16 @@ public final class LocalRun extends Run<WaitingMessage> {
   }
 
   private void admitSavepoint(Planned planned, WaitingMessage request) {
-    if (planned.phrase() instanceof Phrase.Savepoint(String name)) {
-      if (unexecuted > 0) {
-        // A rollback to the savepoint would let the portal run twice.
-        throw because("a portal is bound and not run");
-      }
-      admitPostponed(request, () -> passage.overwrites.onSavepoint(name));
-    } else if (planned.phrase() instanceof Phrase.Release(String name)) {
-      admitPostponed(request, () -> passage.overwrites.onRelease(name));
+    boolean isSavepoint = planned.phrase() instanceof Phrase.Savepoint;
+    if (isSavepoint && unexecuted > 0) {
+      // A rollback to the savepoint would let the portal run twice.
+      throw because("a portal is bound and not run");
     }
-  }
-
-  private void admitPostponed(WaitingMessage request, Runnable onAnswered) {
-    if (commands.isInPostgres()) {
-      if (!request.portal.isEmpty()) {
-        // It would go as a Query, which ends the unnamed portal.
-        throw because(Reasons.GONE);
-      }
-      onCommit.add(onAnswered);
+    if ((isSavepoint || planned.phrase() instanceof Phrase.Release)
+        && commands.isInPostgres()
+        && !request.portal.isEmpty()) {
+      // It would go as a Query, which ends the unnamed portal.
+      throw because(Reasons.GONE);
     }
   }
 
@@ -461,11 +447,7 @@ public final class LocalRun extends Run<WaitingMessage> {
     }
     ResultRows rows = commands.execute(planned, bound.arguments, bound.formats, request, 0);
     if (rows != null || planned.phrase() instanceof Phrase.Declare) {
-      noteGiven(
-          new Asked(state.settings, statement.text, 0, statement, bound.bind),
-          planned,
-          bound.formats,
-          request.fetch(0));
+      noteRead(request.fetch(0));
     }
     if (rows != null && routing.audits.draws(routing.random)) {
       List<FramedMessage> messages = Aside.messagesOf(statement, bound.bind);
@@ -474,47 +456,53 @@ public final class LocalRun extends Run<WaitingMessage> {
     return true;
   }
 
-  private void noteGiven(Asked asked, Planned planned, Formats formats, @Nullable Fetch<?> fetch) {
+  private void noteRead(@Nullable Fetch<?> fetch) {
     if (fetch != null
         && fetch.basis instanceof Verdict verdict
         && verdict.query.readsTables()
         && fetch.call != null
         && fetch.peek() instanceof ReadResult result) {
-      RowFormat format =
-          planned.phrase() == null
-              ? format(planned, formats)
-              : routing.formats.of(verdict.query.columns(), Formats.TEXT, zone());
-      noteGiven(
-          asked,
-          verdict.shape.sql(),
+      noteRead(
+          new Extent.Run(verdict.query, fetch.call, result.scanned(), result.rows()),
           verdict.served.tables(),
           result.history(),
-          fetch.maxStalenessNanos == 0 && fetch.pin == null,
-          new Given.Run(verdict.catalogVersion, fetch.call, result.rows(), format));
+          result.throughTs(),
+          fetch.maxStalenessNanos == 0 && fetch.pin == null);
     }
   }
 
-  /** Notes the read that has just been answered. */
-  void noteGiven(
+  /** Notes a query that it has just answered with rows of PostgreSQL's. */
+  void noteAnswer(
       Asked asked,
-      String shape,
-      List<Integer> tables,
+      Dependencies dependencies,
+      int rows,
       UUID history,
-      boolean isFresh,
-      Given.Rows rows) {
-    given.add(
-        new Given(
-            asked,
-            shape,
+      long throughTs,
+      boolean isFresh) {
+    List<TablePart> parts = dependencies.rows(reads.requireCatalog());
+    noteRead(
+        new Extent.Parts(
+            asked.question(), FramedMessage.toText(asked.text().sql), parts, rows == 0),
+        parts.stream().map(TablePart::table).toList(),
+        history,
+        throughTs,
+        isFresh);
+  }
+
+  private void noteRead(
+      Extent extent, List<Integer> tables, UUID history, long throughTs, boolean isFresh) {
+    SiteRead read =
+        new SiteRead(
+            extent,
             tables,
             routing.targetsOf(reads.requireCatalog()),
             history,
-            state.snapshot,
-            isFresh,
-            (state.status == 'T' && state.isReadOnly && !passage.isOpen())
-                ? -1
-                : state.transactionsEnded,
-            rows));
+            throughTs,
+            client.triedNanos,
+            routing.nowNanos(),
+            state.transactionsEnded,
+            isFresh);
+    onCommit.add(() -> client.onAnswered(read));
   }
 
   /** Null unless it gives rows. */

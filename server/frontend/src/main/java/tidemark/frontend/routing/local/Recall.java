@@ -12,8 +12,6 @@ import tidemark.frontend.routing.kept.KeptAnswers;
 import tidemark.frontend.routing.kept.KeptAnswers.Answer;
 import tidemark.frontend.routing.kept.KeptAnswers.Part;
 import tidemark.frontend.routing.kept.KeptAnswers.Question;
-import tidemark.frontend.routing.overwrite.Asked;
-import tidemark.frontend.routing.overwrite.Given;
 import tidemark.frontend.routing.passage.Descriptions;
 import tidemark.frontend.routing.passage.Passage;
 import tidemark.frontend.routing.proofs.PostgresSettings;
@@ -86,7 +84,7 @@ public final class Recall {
     }
     if (request.type == 'Q') {
       run.closeUnnamed();
-      sendRows(Part.QUERY, footprint, new Asked(state.settings, text, 0, null, null), request);
+      sendRows(Part.QUERY, footprint, new Asked(state.settings, text, null, null), request);
       run.ready();
     } else if (statement == null) {
       send(find(Part.PARSE, footprint, run.prepare(request), null, request));
@@ -121,7 +119,7 @@ public final class Recall {
       sendRows(
           Part.EXECUTE,
           portal.footprint,
-          new Asked(state.settings, statement.text, 0, statement, portal.bind),
+          new Asked(state.settings, statement.text, statement, portal.bind),
           request);
       return;
     }
@@ -187,17 +185,17 @@ public final class Recall {
 
   private void sendRows(Part part, Footprint footprint, Asked asked, WaitingMessage request) {
     Text text = asked.text();
-    if (run.reads.mustBeFresh(text.shown())) {
+    if (run.reads.mustBeFresh(footprint.tables())) {
       throw missing();
     }
     Answer answer = find(part, footprint, asked.statement(), asked.bind(), request);
-    run.noteGiven(
+    run.noteAnswer(
         asked,
-        text.shown(),
-        footprint.tables(),
+        answer.dependencies(),
+        answer.rows(),
         answer.history(),
-        state.stalenessNanos() == 0,
-        new Given.Kept(answer, List.of()));
+        state.snapshot,
+        state.stalenessNanos() == 0);
     if (request.type == 'E' && answer.rows() >= request.maxRows) {
       throw missing();
     }

@@ -7,7 +7,6 @@ import tidemark.core.ByteWriter;
 import tidemark.frontend.routing.kept.Footprints;
 import tidemark.frontend.routing.kept.KeptAnswers;
 import tidemark.frontend.routing.kept.KeptAnswers.Part;
-import tidemark.frontend.routing.overwrite.Asked;
 import tidemark.frontend.routing.passage.Recorder;
 import tidemark.frontend.routing.requests.RoutedStatement;
 import tidemark.frontend.routing.requests.WaitingMessage;

@@ -47,8 +47,8 @@ final class Dispatch {
         passage.isInGroup = true;
       }
       outbound.handOverPortal(request, state);
-      if (outbound.mayCommitEarlier(request)) {
-        maybeAskForProof(request);
+      if (settlement.presumptions.hasAny() && outbound.mayCommitEarlier(request)) {
+        outbound.note(Note.Prove.ONLY_READS);
       }
       if (request.type == 'Q' || request.type == 'B' || request.type == 'F') {
 
@@ -65,8 +65,7 @@ final class Dispatch {
           outbound.note(presume);
         }
       }
-      if (Awaited.endsGroup(request.type)
-          && (passage.transaction.wantsNews() || passage.overwrites.wantsNews())) {
+      if (Awaited.endsGroup(request.type) && passage.transaction.wantsNews()) {
         outbound.note(new Note.AskSoFar());
       }
       recorder.send(request, () -> outbound.send(request, why, state));
@@ -82,15 +81,6 @@ final class Dispatch {
     outbound.handOver(name, portal);
     passage.transaction.onBound(name);
     client.state.portals = Portals.without(client.state.portals, name);
-  }
-
-  private void maybeAskForProof(WaitingMessage commit) {
-    Note.Prove proof = passage.overwrites.proofBefore(commit);
-    if (proof != null) {
-      outbound.note(proof);
-    } else if (settlement.presumptions.hasAny()) {
-      outbound.note(Note.Prove.ONLY_READS);
-    }
   }
 
   void takeOwnChanges(List<WaitingMessage> requests, State state) {

@@ -100,12 +100,10 @@ final class Inbound {
       }
       case 'E' -> {
         settlement.onError();
-        if (Veto.STALE_OVERWRITE.isCauseOf(reply)) {
-          passage.overwrites.onRefused();
-        }
+        passage.saves.onError(reply, sent == null ? null : sent.text());
         answering.fail();
         client.reporter.reportLabels(client.state, out);
-        forward(Veto.translate(reply, passage.overwrites.isUndecided()), out);
+        forward(Veto.translate(reply), out);
         return;
       }
       default -> {}
@@ -181,9 +179,8 @@ final class Inbound {
       answering.beginUpdate();
       return true;
     }
-    boolean isOurs =
-        sent.isOurs() || (sent.text() != null && sent.text().sql.equals(Outbound.FAILED_COMMIT));
-    boolean isUnseen = (isOurs || answering.isInUpdate()) && "123C".indexOf(reply.type()) >= 0;
+    boolean isUnseen =
+        (sent.isOurs() || answering.isInUpdate()) && "123C".indexOf(reply.type()) >= 0;
     if (reply.type() == 'C') {
       answering.onCompleted();
     }

@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
-import tidemark.frontend.routing.overwrite.OverwriteGuard;
 import tidemark.frontend.routing.requests.Portal;
 import tidemark.frontend.routing.requests.Portals;
 import tidemark.frontend.routing.requests.RoutedNamespace;
@@ -39,9 +38,6 @@ import tidemark.passthrough.wire.Note.Prepare.Use;
 final class Outbound {
   private static final int MAX_PORTALS = 1_000;
   private static final String NO_ROWS = "SELECT WHERE false";
-
-  /** Takes the place of a refused COMMIT, which ends its transaction. Its first tag is ours. */
-  static final String FAILED_COMMIT = "ROLLBACK; " + Veto.STALE_OVERWRITE.sql();
 
   /**
    * What is known of a message that awaits its answer.
@@ -93,9 +89,12 @@ final class Outbound {
   final OwnSettings ownSettings;
   final HeldSnapshot snapshot;
   private final Signals signals;
-  private final OverwriteGuard overwrites;
+  private final SaveCheck saves;
   private final OwnChanges ownChanges;
   private final Map<String, RoutedStatement> portals = new HashMap<>();
+
+  /** The last among the messages at hand. */
+  private @Nullable WaitingMessage lastBind;
 
   /** The statements that this group has had the connection hold. */
   private final Set<RoutedStatement> ensured = new HashSet<>();
@@ -150,8 +149,8 @@ final class Outbound {
       OwnChanges ownChanges,
       OwnSettings ownSettings,
       Signals signals,
-      OverwriteGuard overwrites) {
-    this.overwrites = overwrites;
+      SaveCheck saves) {
+    this.saves = saves;
     this.ownChanges = ownChanges;
     this.reporter = reporter;
     this.routing = routing;
@@ -183,6 +182,7 @@ final class Outbound {
 
   /** Takes all that has been written. */
   byte[] take() {
+    lastBind = null;
     byte[] taken = bytes.toBytes();
     bytes.clear();
     return taken;
@@ -334,18 +334,12 @@ final class Outbound {
       case 'E' -> execute(request, why, state);
       case 'C' -> close(request);
       case 'F' -> {
-        refuseBefore(request);
-        bytes.raw(request.message.bytes());
         Text call = new Text("call", null);
-        awaited.add(
-            'F',
-            new Sent(
-                call, null, "", expectsTransaction, List.of(), overwrites.onRun(request), false));
+        Consumer<FramedMessage> onReply = saves.onRun(call, null, null, this::note);
+        bytes.raw(request.message.bytes());
+        awaited.add('F', new Sent(call, null, "", expectsTransaction, List.of(), onReply, false));
       }
-      case 'S' -> {
-        refuseBefore(request);
-        pass(request, null, List.of());
-      }
+      case 'S' -> pass(request, null, List.of());
       case 'd' -> bytes.raw(copyData(request.message).bytes());
       default -> bytes.raw(request.message.bytes());
     }
@@ -371,11 +365,7 @@ final class Outbound {
   private void query(WaitingMessage request, Departure why, State state) {
     state.postponed = state.postponed.after(request.text());
     Veto veto = vetoOf(request.text(), state);
-    OverwriteGuard.Refusal refusal = overwrites.refusalOf(request);
-    Text text =
-        refusal != null
-            ? new Text(refusal.endsTransaction() ? FAILED_COMMIT : Veto.STALE_OVERWRITE.sql(), null)
-            : veto == null ? request.text() : new Text(veto.sql(), null);
+    Text text = veto == null ? request.text() : new Text(veto.sql(), null);
     List<RoutedNamespace.Change> changes = new ArrayList<>(List.of(namespace.propose("", null)));
     changes.addAll(prepareFor(text));
     foresee(text);
@@ -383,9 +373,10 @@ final class Outbound {
     if (!sql.equals(text.forPostgres())) {
       snapshot.onTaken();
     }
+    Consumer<FramedMessage> check = saves.onRun(text, null, null, this::note);
     bytes.raw(
         (sql.equals(request.text().sql) ? request.message : FramedMessage.query(sql)).bytes());
-    awaited.add('Q', running(request, text, changes, why));
+    awaited.add('Q', running(request, text, changes, why, check));
   }
 
   /** Gives what has to fail in its place, and has home make the checks that the site cannot. */
@@ -436,6 +427,7 @@ final class Outbound {
   }
 
   private void bind(WaitingMessage request) {
+    lastBind = request;
     RoutedStatement statement = ensureAsPrepared(request.statement, Use.BOUND);
     if (portals.size() >= MAX_PORTALS) {
       portals.clear();
@@ -475,10 +467,10 @@ final class Outbound {
     if (veto != null) {
       runUnseen(veto.sql());
     }
-    refuseBefore(request);
     if (statement == null) {
       // The portal may be a forgotten one of a COMMIT.
       mayRunAlone = true;
+      var _ = saves.onRun(text, null, null, this::note);
       pass(request, text, List.of());
       return;
     }
@@ -489,8 +481,11 @@ final class Outbound {
     }
     List<RoutedNamespace.Change> changes = prepareFor(statement.text);
     foresee(text);
+    WaitingMessage bind =
+        lastBind != null && lastBind.portal.equals(request.portal) ? lastBind : null;
+    Consumer<FramedMessage> check = saves.onRun(text, statement, bind, this::note);
     bytes.raw(request.message.bytes());
-    awaited.add('E', running(request, statement.text, changes, why));
+    awaited.add('E', running(request, statement.text, changes, why, check));
   }
 
   /**
@@ -591,31 +586,22 @@ final class Outbound {
         message.type(), new Sent(null, described, "", expectsTransaction, List.of(), null, true));
   }
 
-  /** Has PostgreSQL skip a message that would commit the overwriting of a stale read. */
-  private void refuseBefore(WaitingMessage request) {
-    OverwriteGuard.Refusal refusal = overwrites.refusalOf(request);
-    if (refusal != null) {
-      refusing(refusal.endsTransaction()).forEach(this::runUnseen);
-    }
-  }
-
-  static List<String> refusing(boolean endsTransaction) {
-    String veto = Veto.STALE_OVERWRITE.sql();
-    return endsTransaction ? List.of("ROLLBACK", veto) : List.of(veto);
-  }
-
   @Nullable RoutedStatement statementOf(String portal) {
     return portals.get(portal);
   }
 
   private Sent running(
-      WaitingMessage request, Text text, List<RoutedNamespace.Change> changes, Departure why) {
+      WaitingMessage request,
+      Text text,
+      List<RoutedNamespace.Change> changes,
+      Departure why,
+      Consumer<FramedMessage> check) {
     (Departure.isRead(text) ? routing.passedReads : routing.passedOthers).increment();
-    Consumer<FramedMessage> guard = overwrites.onRun(request);
+
     String lastReplies = request.type == 'Q' ? "Z" : "CIsE";
     Consumer<FramedMessage> onReply =
         reply -> {
-          guard.accept(reply);
+          check.accept(reply);
           if (lastReplies.indexOf(reply.type()) >= 0) {
             why.count(text, routing.tallies, routing.nowNanos());
           }

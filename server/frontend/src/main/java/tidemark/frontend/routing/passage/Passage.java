@@ -10,14 +10,11 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.queries.Cause;
 import tidemark.frontend.queries.Kind;
-import tidemark.frontend.routing.overwrite.OverwriteGuard;
 import tidemark.frontend.routing.requests.Portals;
-import tidemark.frontend.routing.requests.RoutedStatement;
 import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.frontend.routing.session.RoutedSession;
 import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.state.State;
-import tidemark.frontend.routing.state.SuspendedPortal;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.uplink.Pipe;
@@ -37,7 +34,7 @@ import tidemark.passthrough.wire.TriggerRun;
  * the {@link Answering} of the group at hand. Each of those gives its moves. {@link Dispatch} sends
  * the requests, and {@link Inbound} takes the replies.
  */
-public final class Passage implements OverwriteGuard.Way {
+public final class Passage {
   /** Nearer than this, PostgreSQL answers sooner than the log brings a token. */
   private static final long FAR_NANOS = 5 * Scheduler.MILLIS;
 
@@ -67,7 +64,7 @@ public final class Passage implements OverwriteGuard.Way {
   private final Inbound inbound;
   private final Trips trips;
   public final Descriptions descriptions;
-  public final OverwriteGuard overwrites;
+  final SaveCheck saves;
   public final RemoteTransaction transaction;
   public final Signals signals;
   private @Nullable Conduit conduit;
@@ -102,7 +99,7 @@ public final class Passage implements OverwriteGuard.Way {
     recorder = new Recorder(client.routing, client.namespace);
     settlement = new Settlement(client);
     transaction = new RemoteTransaction(client.routing, settlement.writes);
-    overwrites = new OverwriteGuard(client, this);
+    saves = new SaveCheck(client);
     signals = new Signals(client, this::textOf);
     outbound =
         new Outbound(
@@ -113,7 +110,7 @@ public final class Passage implements OverwriteGuard.Way {
             settlement.ownChanges,
             new OwnSettings(client.routing.uplink::bearings),
             signals,
-            overwrites);
+            saves);
     outcomes = new Outcomes(awaited, outbound, settlement);
     descriptions = new Descriptions(client.routing);
     trips = new Trips(client.routing, outbound, awaited);
@@ -156,13 +153,11 @@ public final class Passage implements OverwriteGuard.Way {
   }
 
   /** Whether PostgreSQL has yet to answer, or to be sent the end of a group. */
-  @Override
   public boolean isBusy() {
     return isInGroup || !awaited.isEmpty();
   }
 
   /** Whether a whole group has yet to be answered. */
-  @Override
   public boolean owesReady() {
     return awaited.anyMatch(Awaited.Request::endsGroup);
   }
@@ -180,17 +175,8 @@ public final class Passage implements OverwriteGuard.Way {
     return hold.isInTransaction();
   }
 
-  @Override
   public boolean expectsTransaction() {
     return outbound.expectsTransaction;
-  }
-
-  @Override
-  public @Nullable RoutedStatement statementOf(String portal) {
-    // The group that hands a portal over is judged while the site still has it.
-    return Portals.find(client.state.portals, portal) instanceof SuspendedPortal held
-        ? client.namespace.create("", held.text())
-        : outbound.statementOf(portal);
   }
 
   /** Whether the client has bound it in the transaction that PostgreSQL holds. */
@@ -271,9 +257,9 @@ public final class Passage implements OverwriteGuard.Way {
         isInTransaction()
             ? Cause.READ_IN_TRANSACTION
             : isFallback || why.awaitsCopy() ? Cause.FALLBACK_READ : Cause.UNPROVED_READ;
-    long sinceNanos = Math.min(why.startNanos(), why.leftNanos() - overwrites.waitedNanos());
+
     send(requests, why, isFallback, patienceNanos, List.of());
-    trips.onSent(requests, why, ofReads, sinceNanos);
+    trips.onSent(requests, why, ofReads);
   }
 
   private void send(
@@ -299,7 +285,7 @@ public final class Passage implements OverwriteGuard.Way {
       descriptions.onSend(requests, state, this);
       settlement.ownChanges.clear();
     }
-    overwrites.onSend(requests);
+    saves.onSend();
     dispatch.takeOwnChanges(requests, state);
     transaction.onNews(null);
     long token = dispatch.onlyReads(requests) ? settlement.ownChanges.expectedToken() : 0;
@@ -377,6 +363,7 @@ public final class Passage implements OverwriteGuard.Way {
       conduit.pipe.close();
       client.admission.comeBack();
       conduit = null;
+      saves.onIdle();
       hold = Hold.CLOSED;
     }
   }
@@ -390,7 +377,6 @@ public final class Passage implements OverwriteGuard.Way {
     if (current == null || signals.holdsReplies() || settlement.holdsReplies(awaited)) {
       return false;
     }
-    maybeAnswerDoubt();
     if (catchUp != null
         && hasFallenBack()
         && !catchUp.isOver(
@@ -400,7 +386,7 @@ public final class Passage implements OverwriteGuard.Way {
       return false;
     }
     catchUp = null;
-    FramedMessage reply = current.next();
+    FramedMessage reply = saves.next(current);
     if (reply == null && !current.isBroken()) {
       return false;
     }
@@ -458,8 +444,9 @@ public final class Passage implements OverwriteGuard.Way {
           inbound.answering.hasToken = true;
         }
       }
-      case Note.Objection objection -> answer(objection, List.of());
-      case Note.Doubt doubt -> overwrites.onDoubt(doubt);
+      case Note.Objection objection -> answer(objection);
+      case Note.Position position -> saves.onPosition(position);
+      case Note.Touched touched -> saves.onTouched(touched);
       case Note.SyncIgnored _ -> {
         awaited.forgetFirstSync();
         isInGroup |= !owesReady();
@@ -474,22 +461,9 @@ public final class Passage implements OverwriteGuard.Way {
     }
   }
 
-  private void answer(Note.Objection objection, List<String> veto) {
+  private void answer(Note.Objection objection) {
     settlement.presumptions.onObjection(objection);
-    Objects.requireNonNull(conduit).pipe.write(new Note.Heard(veto).message().bytes());
-  }
-
-  private void maybeAnswerDoubt() {
-    OverwriteGuard.Ruling ruling = overwrites.ruleOnDoubt(sentNanos + patienceNanos);
-    if (ruling == OverwriteGuard.Ruling.NONE) {
-      return;
-    }
-    Awaited.Request<Outbound.Sent> waiting = awaited.first();
-    Text text = waiting == null ? null : waiting.remark().text();
-    boolean isCommit = text != null && text.traits().beginsWithEnd;
-    answer(
-        new Note.Objection("", false),
-        ruling == OverwriteGuard.Ruling.COMMIT ? List.of() : Outbound.refusing(isCommit));
+    Objects.requireNonNull(conduit).pipe.write(new Note.Heard(List.of()).message().bytes());
   }
 
   private void settle(Note.Settled settled, Output out) {
@@ -538,8 +512,8 @@ public final class Passage implements OverwriteGuard.Way {
       settlement.endTransaction();
     }
     transaction.onNews(status == 'T' && !isBusy() ? news : null);
-    if (!isBusy()) {
-      overwrites.onReady(status == 'T' ? news : null);
+    if (status == 'I' && !isBusy()) {
+      saves.onIdle();
     }
     news = null;
     if (inbound.answering.hasToken && !isBusy()) {

@@ -115,7 +115,7 @@ final class SentWrites {
       List<Imprint> imprints,
       Set<String> wholeTables) {
     try {
-      for (Parsed parsed : statementsOf(write)) {
+      for (Parsed parsed : statementsOf(write.text, write.bind == null ? null : write.types)) {
         switch (parsed.statement()) {
           case Statement.Plannable mutation when mutation.kind() == Statement.Kind.MUTATION -> {
             String name = Imprints.targetOf(mutation.shape());
@@ -147,14 +147,17 @@ final class SentWrites {
     }
   }
 
-  private static List<Parsed> statementsOf(Sent write) {
-    String sql = FramedMessage.toText(write.text.sql);
+  /**
+   * @param types null for a Query
+   */
+  static List<Parsed> statementsOf(Text text, @Nullable List<Integer> types) {
+    String sql = FramedMessage.toText(text.sql);
     try {
-      return write.bind == null
+      return types == null
           ? Statements.simple(sql)
-          : List.of(Statements.prepared(sql, typesOf(write.types)));
+          : List.of(Statements.prepared(sql, typesOf(types)));
     } catch (SqlException outsideOurSql) {
-      write.text.isUnreadableWrite = true;
+      text.isUnreadableWrite = true;
       throw outsideOurSql;
     }
   }

@@ -188,7 +188,7 @@ final class Settlement {
 
   void share(long token, Doings doings) {
     client.state.mayHaveWritten |= doings.mayHaveWritten();
-    client.hasWrittenTable |= doings.written() != null && doings.mayHaveWritten();
+
     shareHere(token);
     if (token != 0 && doings.mayHaveWritten()) {
       share(writes.committed(token, doings));

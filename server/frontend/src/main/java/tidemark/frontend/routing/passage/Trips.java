@@ -47,13 +47,13 @@ final class Trips {
    *
    * @param ofReads why its reads have to leave, if it has any
    */
-  void onSent(List<WaitingMessage> requests, Departure why, Cause ofReads, long sinceNanos) {
+  void onSent(List<WaitingMessage> requests, Departure why, Cause ofReads) {
     if (awaited.isEmpty()) {
       return;
     }
     boolean needsBlame = groups.isEmpty() || isLastGroupWhole;
     if (groups.isEmpty()) {
-      countedToNanos = sinceNanos;
+      countedToNanos = why.startNanos();
       uncountedTrips = 1;
     } else if (!isLastGroupWhole && groups.getLast().cause == Cause.PREPARE) {
       // The client has not waited for that part.

@@ -13,10 +13,6 @@ enum Veto {
       "tidemark_token_is_newer_than_snapshot",
       SqlState.SERIALIZATION_FAILURE,
       "could not serialize access: the token is later than the transaction's snapshot"),
-  STALE_OVERWRITE(
-      "tidemark_overwrites_a_stale_read",
-      SqlState.SERIALIZATION_FAILURE,
-      "could not serialize access: the transaction overwrites a row that had changed when the site read it"),
   MALFORMED_TOKEN(
       "tidemark_token_is_malformed",
       SqlState.INVALID_PARAMETER_VALUE,
@@ -64,14 +60,7 @@ SELECT WHERE pg_catalog.current_setting(CASE WHEN %s THEN 'transaction_isolation
   }
 
   /** The error that the client gets for one of PostgreSQL's. */
-  static FramedMessage translate(FramedMessage error, boolean isOverwriteUndecided) {
-    if (isOverwriteUndecided && STALE_OVERWRITE.isCauseOf(error)) {
-      return FramedMessage.error(
-          "ERROR",
-          new SqlException(
-              SqlState.OVERLOADED,
-              "the site could not check in time whether the write rests on a stale read"));
-    }
+  static FramedMessage translate(FramedMessage error) {
     for (Veto veto : values()) {
       if (veto.isCauseOf(error)) {
         return FramedMessage.error("ERROR", new SqlException(veto.state, veto.message));

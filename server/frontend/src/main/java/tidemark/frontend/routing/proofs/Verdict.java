@@ -121,6 +121,7 @@ public final class Verdict {
               query.columns(),
               zone,
               view.zoneName,
+              query,
               served,
               tables);
     }

@@ -18,6 +18,8 @@ import tidemark.frontend.routing.requests.LoopShare;
 import tidemark.frontend.routing.requests.RoutedStatement;
 import tidemark.frontend.routing.requests.RoutedStatement.Precedent;
 import tidemark.frontend.routing.requests.WaitingMessage;
+import tidemark.frontend.routing.saves.Extent;
+import tidemark.frontend.routing.saves.SiteRead;
 import tidemark.frontend.routing.state.ParameterReporter;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Text;
@@ -52,17 +54,6 @@ public final class Repeats {
   /** Later groups are left to the session, which takes turns with the loop's other clients. */
   private static final long MAX_NANOS = 300_000;
 
-  /** Hears of each call that has been answered. */
-  public interface Witness {
-    void onAnswered(
-        FramedMessage bind,
-        PlainQuery query,
-        Call call,
-        ReadResult result,
-        RowFormat format,
-        Catalog catalog);
-  }
-
   /** One call of a group. */
   private static final class Repeat implements Reply<ReadResult> {
     final String name;
@@ -72,10 +63,6 @@ public final class Repeats {
     final boolean describes;
     @Nullable ReadResult result;
     long token;
-
-    // Where its Bind lies among the bytes received.
-    int bindStart;
-    int bindEnd;
 
     volatile boolean isGivenUp;
 
@@ -106,7 +93,6 @@ public final class Repeats {
   private final @Nullable LoginShare admission;
   private final ParameterReporter reporter;
   private final Runnable onActivity;
-  private final @Nullable Witness witness;
 
   // These hold for one rest.
   private State state;
@@ -129,9 +115,7 @@ public final class Repeats {
       ClientSession<?> client,
       LoopShare loop,
       @Nullable LoginShare admission,
-      Runnable onActivity,
-      @Nullable Witness witness) {
-    this.witness = witness;
+      Runnable onActivity) {
     this.client = client;
     this.loop = loop;
     this.admission = admission;
@@ -199,7 +183,7 @@ public final class Repeats {
         && bindGroup(in, catalog, group, room)
         && read(group, catalog, nowNanos)) {
       write(group, nowNanos, out);
-      tellWitness(group, bytes, catalog);
+      noteReads(group, catalog, nowNanos);
       taken = in.position();
       room -= group.size();
       group.clear();
@@ -229,7 +213,6 @@ public final class Repeats {
   }
 
   private @Nullable Repeat bind(Fields in, Catalog catalog) {
-    int start = in.position();
     if (in.remaining() < FramedMessage.HEADER_BYTES || in.int8() != 'B') {
       return null;
     }
@@ -251,29 +234,32 @@ public final class Repeats {
     Formats formats = BindValues.resultFormats(bind, query.columns());
     RowFormat format = loop.formats.of(query.columns(), formats, query.zone());
     Call call = new Call(query.shape(), arguments, query.zoneName(), 0);
-    Repeat repeat = new Repeat(name, query, call, format, describes);
-    repeat.bindStart = start;
-    repeat.bindEnd = start + FramedMessage.HEADER_BYTES + length;
-    return repeat;
+    return new Repeat(name, query, call, format, describes);
   }
 
   private boolean mustWait(PlainQuery query) {
-    String shape = query.shape().sql();
-    return client instanceof RoutedSession routed
-        && (routed.retries(shape) || routed.awaits(shape));
+    return client instanceof RoutedSession routed && routed.reads.mustBeFresh(query.tables());
   }
 
-  private void tellWitness(List<Repeat> group, byte[] bytes, Catalog catalog) {
-    if (witness != null) {
+  private void noteReads(List<Repeat> group, Catalog catalog, long nowNanos) {
+    if (client instanceof RoutedSession routed) {
       for (Repeat each : group) {
-        byte[] bind = Arrays.copyOfRange(bytes, each.bindStart, each.bindEnd);
-        witness.onAnswered(
-            new FramedMessage('B', bind, true, true),
-            each.query,
-            each.call,
-            Objects.requireNonNull(each.result),
-            each.format,
-            catalog);
+        ReadResult result = Objects.requireNonNull(each.result);
+        routed.onAnswered(
+            new SiteRead(
+                new Extent.Run(
+                    Objects.requireNonNull(each.query.query()),
+                    each.call,
+                    result.scanned(),
+                    result.rows()),
+                Objects.requireNonNull(each.query.served()).tables(),
+                routed.routing.targetsOf(catalog),
+                result.history(),
+                result.throughTs(),
+                nowNanos,
+                nowNanos,
+                SiteRead.NO_TRANSACTION,
+                /* isFresh= */ false));
       }
     }
   }

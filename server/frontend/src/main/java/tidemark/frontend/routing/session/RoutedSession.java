@@ -1,11 +1,11 @@
 package tidemark.frontend.routing.session;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import tidemark.core.Scheduler;
 import tidemark.frontend.routing.requests.WaitingMessage;
+import tidemark.frontend.routing.saves.SessionReads;
+import tidemark.frontend.routing.saves.SiteRead;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.uplink.LoginShare;
 import tidemark.frontend.wire.Inbox;
@@ -18,22 +18,14 @@ public abstract class RoutedSession extends ClientSession<WaitingMessage> {
 
   private static final long POLL_NANOS = 2 * Scheduler.MILLIS;
 
-  private static final long RETRY_NANOS = 3 * Scheduler.SECONDS;
-
   public final Routing routing;
   public final LoginShare admission;
+  public final SessionReads reads;
 
   /** When the turn came of the group that is being tried in the site. */
   public long triedNanos;
 
-  /** Whether home has ever named a table as written. A query that it cannot read does not count. */
-  public boolean hasWrittenTable;
-
   private final long loginNanos;
-  private Set<String> refusedShapes = Set.of();
-  private long refusedNanos;
-  private long readsOfRetry;
-  private final Set<String> awaitedShapes = new HashSet<>(0);
   private boolean willWake;
   private long fetchedBytes;
   public final LongConsumer onFetchedBytes = bytes -> fetchedBytes += bytes;
@@ -43,6 +35,8 @@ public abstract class RoutedSession extends ClientSession<WaitingMessage> {
     this.routing = routing;
     this.admission = admission;
     loginNanos = routing.nowNanos();
+    reads =
+        new SessionReads(routing.sweep, admission.login().user(), () -> state.transactionsEnded);
   }
 
   /** A little short, since home's clock may run at another pace. */
@@ -61,35 +55,11 @@ public abstract class RoutedSession extends ClientSession<WaitingMessage> {
     return fetchedBytes;
   }
 
-  /** A commit has been refused for stale reads of these shapes. So many of them will wait. */
-  public final void expectRetryOf(Set<String> shapes, long reads) {
-    readsOfRetry = reads;
-    refusedShapes = shapes;
-    refusedNanos = routing.nowNanos();
-  }
-
-  /** Whether a read is likely to be the retry's, which on a busy row would be stale again. */
-  public final boolean retries(String shape) {
-    return readsOfRetry > 0
-        && routing.nowNanos() - refusedNanos < RETRY_NANOS
-        && refusedShapes.contains(shape);
-  }
-
-  /** Whether its next read of a shape waits to be fresh, since writes keep following such reads. */
-  public final boolean awaits(String shape) {
-    return awaitedShapes.contains(shape)
-        || (routing.loadShapes.takeWait(admission, shape, routing.nowNanos())
-            && awaitedShapes.add(shape));
-  }
-
-  /** Gives whether the read has waited for the sake of a write. */
-  public final boolean onFreshRead(String shape) {
-    boolean isOfRetry = retries(shape);
-    if (isOfRetry) {
-      readsOfRetry--;
-      refusedNanos = routing.nowNanos();
+  /** The site has answered a query of tables. */
+  public final void onAnswered(SiteRead read) {
+    if (routing.checksReads) {
+      reads.add(read);
     }
-    return awaitedShapes.remove(shape) || isOfRetry;
   }
 
   /** For a wait on the log, which tells nobody when it has moved. */

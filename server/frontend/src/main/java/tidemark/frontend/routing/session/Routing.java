@@ -13,7 +13,8 @@ import tidemark.frontend.routing.kept.Footprints;
 import tidemark.frontend.routing.kept.KeptAnswers;
 import tidemark.frontend.routing.proofs.Verdicts;
 import tidemark.frontend.routing.requests.LoopShare;
-import tidemark.frontend.routing.state.LoadShapes;
+import tidemark.frontend.routing.saves.ReadSweep;
+import tidemark.frontend.routing.saves.SharedReads;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.uplink.Uplink;
 import tidemark.origin.Backend;
@@ -37,7 +38,7 @@ public final class Routing extends LoopShare {
   public final Audits audits;
   public final KeptAnswers kept;
   public final ExportedSnapshots exported;
-  public final LoadShapes loadShapes;
+  public final ReadSweep sweep;
   public final Verdicts verdicts = new Verdicts(formats);
   public final Footprints footprints = new Footprints(verdicts);
   public final InferredTypes inferredTypes = new InferredTypes(this);
@@ -52,11 +53,6 @@ public final class Routing extends LoopShare {
   private @Nullable Targets targets;
   private @Nullable Redefinition lastRedefinition;
   private long catalogSeenNanos;
-
-  /** What its sessions keep of reads that may have been stale, and of those that were. */
-  public long uncheckedBytes;
-
-  public long staleBytes;
 
   /** False for a rehearsal that has no timers, and never writes. */
   public boolean checksReads = true;
@@ -73,7 +69,7 @@ public final class Routing extends LoopShare {
       Audits audits,
       KeptAnswers kept,
       ExportedSnapshots exported,
-      LoadShapes loadShapes,
+      SharedReads sharedReads,
       RandomGenerator random) {
     super(backend, tallies);
     this.random = random;
@@ -93,7 +89,7 @@ public final class Routing extends LoopShare {
     this.audits = audits;
     this.kept = kept;
     this.exported = exported;
-    this.loadShapes = loadShapes;
+    sweep = new ReadSweep(loop, backend, uplink::nowNanos, sharedReads);
   }
 
   /** For a rehearsal, which counts nothing and keeps nothing. */
@@ -107,7 +103,7 @@ public final class Routing extends LoopShare {
         new Audits(0, Metrics.NONE),
         new KeptAnswers(0, Metrics.NONE),
         new ExportedSnapshots(),
-        new LoadShapes(Metrics.NONE),
+        new SharedReads(),
         new SplittableRandom(0));
   }
 

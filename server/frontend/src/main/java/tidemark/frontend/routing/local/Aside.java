@@ -1,4 +1,4 @@
-package tidemark.frontend.routing.overwrite;
+package tidemark.frontend.routing.local;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,9 +21,9 @@ import tidemark.passthrough.wire.Splitter;
  * Puts a query to PostgreSQL out of its client's sight, on a connection of its own, under the
  * client's login and settings.
  */
-public final class Aside implements Pipe.Listener {
+final class Aside implements Pipe.Listener {
   /** Of the replies. Comparing more would keep the event loop for too long. */
-  public static final int MAX_BYTES = 1 << 20;
+  static final int MAX_BYTES = 1 << 20;
 
   /**
    * What PostgreSQL has answered.
@@ -32,7 +32,7 @@ public final class Aside implements Pipe.Listener {
    * @param token covers all that they show; 0 if an error brought none
    * @param hasFailed whether the statement, or its data, gave an error
    */
-  public record Outcome(List<ByteBuffer> messages, long token, boolean hasFailed) {}
+  record Outcome(List<ByteBuffer> messages, long token, boolean hasFailed) {}
 
   private final Consumer<@Nullable Outcome> onOutcome;
   private final Splitter replies = new Splitter("D", MAX_BYTES);
@@ -46,24 +46,19 @@ public final class Aside implements Pipe.Listener {
    *
    * @param onOutcome given null if no answer comes, and nothing once the aside has been closed
    */
-  public Aside(Consumer<@Nullable Outcome> onOutcome) {
+  Aside(Consumer<@Nullable Outcome> onOutcome) {
     this.onOutcome = onOutcome;
   }
 
   /** What runs a portal on a connection that has nothing of the session's. */
-  public static List<FramedMessage> messagesOf(RoutedStatement statement, WaitingMessage bind) {
-    return messagesOf(statement, bind, 0);
-  }
-
-  static List<FramedMessage> messagesOf(
-      RoutedStatement statement, WaitingMessage bind, int maxRows) {
+  static List<FramedMessage> messagesOf(RoutedStatement statement, WaitingMessage bind) {
     Note prepare =
         new Note.Prepare(statement.id, statement.parse().bytes(), Note.Prepare.Use.NAMED, 0);
     return List.of(
         prepare.message(),
         bind.message,
         FramedMessage.about('D', 'P', bind.portal),
-        FramedMessage.execute(bind.portal, maxRows),
+        FramedMessage.execute(bind.portal),
         FramedMessage.SYNC);
   }
 
@@ -73,7 +68,7 @@ public final class Aside implements Pipe.Listener {
    * @param ageNanos as in {@link Note.Open}
    * @param leastToken one without which it must not read, or 0
    */
-  public void ask(
+  void ask(
       Routing routing,
       LoginShare login,
       long ageNanos,
@@ -101,7 +96,7 @@ public final class Aside implements Pipe.Listener {
     pipe.write(out.toBytes());
   }
 
-  public void close() {
+  void close() {
     if (pipe != null) {
       pipe.close();
       pipe = null;

@@ -1,0 +1,133 @@
+package tidemark.sql.imprint;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.KeyRange;
+import tidemark.core.Keys;
+import tidemark.core.Opaque;
+import tidemark.core.Rows;
+import tidemark.sql.Shape;
+import tidemark.sql.catalog.Table;
+import tidemark.sql.syntax.Command;
+import tidemark.sql.syntax.Node;
+import tidemark.sql.syntax.Parser;
+
+/** The rows of its first table that a query is sure to show, by its text. It errs narrow. */
+public final class Selection {
+  private final Targets.Target target;
+  private final long columns;
+  private final List<Bounds> bounds;
+
+  /** Whether it shows every row that is within those bounds. */
+  private final boolean isExact;
+
+  private final boolean isJoin;
+
+  private Selection(
+      Targets.Target target, long columns, List<Bounds> bounds, boolean isExact, boolean isJoin) {
+    this.target = target;
+    this.columns = columns;
+    this.bounds = bounds;
+    this.isExact = isExact;
+    this.isJoin = isJoin;
+  }
+
+  /**
+   * Null unless it is a query that starts from a table of these, and does not group its rows.
+   *
+   * @param arguments as for {@link Imprints#of}
+   */
+  public static @Nullable Selection of(
+      Shape shape,
+      List<? extends @Nullable Object> arguments,
+      Targets targets,
+      List<String> searchPath) {
+    if (!(Parser.parse(shape).command() instanceof Command.Select select)
+        || select.from().isEmpty()
+        || !select.groupBy().isEmpty()
+        || !(select.from().getFirst().origin() instanceof Command.NamedTable named)) {
+      return null;
+    }
+    String alias = select.from().getFirst().alias();
+    Targets.Target target =
+        targets.find(named.name(), named.schema() == null ? searchPath : List.of(named.schema()));
+    if (target == null) {
+      return null;
+    }
+    Imprints reader = new Imprints(target, 0, new GivenValues(shape, arguments));
+    List<Bounds> bounds = reader.unbounded();
+    boolean isJoin = select.from().size() > 1;
+    boolean isExact =
+        reader.narrow(bounds, select.where(), alias)
+            && !isJoin
+            && select.distinctOn().isEmpty()
+            && select.offset() == null
+            && (select.limit() == null || hasUniqueKey(target.table(), bounds));
+    long columns = 0;
+    for (Command.Item item : select.items()) {
+      columns |= columnsOf(item.node(), alias, target.table());
+    }
+    return new Selection(target, columns, bounds, isExact, isJoin);
+  }
+
+  private static boolean hasUniqueKey(Table table, List<Bounds> bounds) {
+    return table.indexes().stream()
+        .anyMatch(
+            index ->
+                index.unique()
+                    && index.columns().stream()
+                        .allMatch(
+                            i ->
+                                bounds.get(i) instanceof Bounds.Among(var all) && all.size() == 1));
+  }
+
+  private static long columnsOf(Node item, String alias, Table table) {
+    return switch (item) {
+      case Node.Star(String relation) when relation == null || relation.equals(alias) ->
+          Rows.ALL_COLUMNS;
+      case Node.ColumnName(String relation, String name)
+          when (relation == null || relation.equals(alias)) && table.position(name) >= 0 ->
+          Table.bit(table.position(name));
+      default -> 0;
+    };
+  }
+
+  public Targets.Target target() {
+    return target;
+  }
+
+  /** Whether it tells the values of these columns, by showing or by selecting them. */
+  public boolean givesAll(long wanted) {
+    Table table = target.table();
+    long known =
+        IntStream.range(0, bounds.size())
+            .filter(i -> bounds.get(i) instanceof Bounds.Among || table.columns().get(i).isHidden())
+            .mapToLong(Table::bit)
+            .reduce(columns, (one, other) -> one | other);
+    long existing = -1L >>> (Long.SIZE - Math.min(bounds.size(), Long.SIZE));
+    return (wanted & existing & ~known) == 0;
+  }
+
+  /** Whether it has asked for a row by its primary key, and has got it unless that is gone. */
+  public boolean hasSought(byte[] key, boolean exists, long rowsGiven) {
+    Table table = target.table();
+    List<Integer> keyColumns = table.primaryKey().columns();
+    List<KeyRange> sought = Bounds.ranges(bounds, table.primaryKey(), keyColumns);
+    return sought.stream()
+            .allMatch(
+                range -> Keys.countColumns(range.low()) == keyColumns.size() && range.isPrefix())
+        && sought.stream().anyMatch(range -> range.contains(key))
+        && (!exists || (rowsGiven >= sought.size() && !(isJoin && sought.size() > 1)));
+  }
+
+  /** Whether it shows this stored row, if that is there. */
+  public boolean keeps(byte[] row) {
+    @Nullable Object[] values = target.table().decode(row, 0, row.length);
+    return isExact
+        && IntStream.range(0, bounds.size())
+            .filter(i -> !(bounds.get(i) instanceof Bounds.Any))
+            .allMatch(
+                i -> !(values[i] instanceof Opaque) && bounds.get(i).admits(Keys.of(values[i])));
+  }
+}

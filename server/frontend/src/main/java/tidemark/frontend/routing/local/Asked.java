@@ -1,0 +1,29 @@
+package tidemark.frontend.routing.local;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import tidemark.frontend.routing.proofs.PostgresSettings;
+import tidemark.frontend.routing.requests.RoutedStatement;
+import tidemark.frontend.routing.requests.WaitingMessage;
+import tidemark.frontend.routing.text.Text;
+
+/**
+ * A query as its client has put it.
+ *
+ * @param statement null for a Query, as is {@code bind}
+ */
+record Asked(
+    PostgresSettings settings,
+    Text text,
+    @Nullable RoutedStatement statement,
+    @Nullable WaitingMessage bind) {
+  private record Question(String settings, String sql, @Nullable ByteBuffer values) {}
+
+  /** It is equal for queries that have the same answer in the same state. */
+  Object question() {
+    return new Question(
+        settings.bearingOnAnswers(),
+        text.sql,
+        bind == null ? null : bind.message.body().position(bind.valuesStart));
+  }
+}

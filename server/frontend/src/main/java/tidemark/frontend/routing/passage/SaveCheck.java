@@ -1,0 +1,195 @@
+package tidemark.frontend.routing.passage;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
+import tidemark.frontend.routing.proofs.ActingRole;
+import tidemark.frontend.routing.requests.RoutedStatement;
+import tidemark.frontend.routing.requests.WaitingMessage;
+import tidemark.frontend.routing.saves.SessionWrites;
+import tidemark.frontend.routing.saves.Write;
+import tidemark.frontend.routing.session.RoutedSession;
+import tidemark.frontend.routing.text.Text;
+import tidemark.frontend.routing.text.Traits;
+import tidemark.passthrough.wire.Collisions;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.StaleRows;
+import tidemark.sql.imprint.Selection;
+
+/**
+ * A {@link Passage}'s side of the check on stale saves. It sends each statement's suspects, and
+ * stands between home and the client while a statement that has touched one is being judged.
+ */
+final class SaveCheck {
+  /** The log usually trails a reply by less. After this, the site's relay may have stalled. */
+  private static final long HURRY_NANOS = 10 * Scheduler.MILLIS;
+
+  /** By then the site has stopped answering reads, for want of the same log. */
+  private static final long MAX_WAIT_NANOS = 2 * Scheduler.SECONDS;
+
+  private sealed interface Stage {}
+
+  private enum Passing implements Stage {
+    REPLIES
+  }
+
+  /** The log has yet to show what the reads before the statement have missed. */
+  private record AwaitingLog(Note.Touched touched, long sinceNanos, boolean hasHurried)
+      implements Stage {}
+
+  /** Home has answered the statement, and is now probing whether that answer stands. */
+  private enum AwaitingProbe implements Stage {
+    VERDICT
+  }
+
+  private final RoutedSession client;
+  private final SessionWrites writes;
+
+  /** Replies that came before home's verdict on them. */
+  private final ArrayDeque<FramedMessage> kept = new ArrayDeque<>(0);
+
+  private Stage stage = Passing.REPLIES;
+  private boolean hasAskedPosition;
+
+  SaveCheck(RoutedSession client) {
+    this.client = client;
+    writes = new SessionWrites(client.reads);
+  }
+
+  /** Some requests are about to be sent together. */
+  void onSend() {
+    hasAskedPosition = false;
+  }
+
+  /**
+   * Takes a Query, an Execute or a FunctionCall, and gives what takes its replies.
+   *
+   * @param statement null unless it is an Execute of a known statement, as is {@code bind}
+   * @param send takes the note that has to go just before it
+   */
+  Consumer<FramedMessage> onRun(
+      Text text,
+      @Nullable RoutedStatement statement,
+      @Nullable WaitingMessage bind,
+      Consumer<Note> send) {
+    Traits traits = text.traits();
+    if (traits.isInert) {
+      return reply -> noteEnd(traits, reply);
+    }
+    SentStatement sent = SentStatement.read(client, text, statement, bind);
+    Write write = sent == null ? null : sent.asWrite();
+    Selection selection = sent == null ? null : sent.asSelection();
+    if (traits.writes && !traits.isData && write == null) {
+      writes.onMigration();
+    }
+    boolean onlyReads = traits.hasNoWrite && traits.isData;
+    Note suspects = writes.onSend(write, onlyReads, !traits.onlyReads && !hasAskedPosition);
+    if (suspects != null) {
+      hasAskedPosition |= !traits.onlyReads;
+      send.accept(suspects);
+    }
+    long sentNanos = client.routing.nowNanos();
+    return reply -> {
+      String tag = tagOf(reply);
+      if (write != null && !tag.isEmpty()) {
+        writes.onWritten(write);
+      } else if (selection != null && tag.startsWith("SELECT ")) {
+        client.reads.addPassed(selection, Long.parseLong(tag.substring(7)), sentNanos);
+      }
+      noteEnd(traits, reply);
+    };
+  }
+
+  /** A chain, or a {@code BEGIN} in the same group, keeps the session from ever being idle. */
+  private void noteEnd(Traits traits, FramedMessage reply) {
+    if (traits.endsTransaction && tagOf(reply).matches("COMMIT|ROLLBACK")) {
+      client.state.transactionsEnded++;
+    }
+  }
+
+  private static String tagOf(FramedMessage reply) {
+    return reply.type() == 'C' ? FramedMessage.string(reply.body()) : "";
+  }
+
+  void onPosition(Note.Position position) {
+    writes.onPosition(position);
+  }
+
+  void onTouched(Note.Touched touched) {
+    stage = new AwaitingLog(touched, client.routing.nowNanos(), false);
+  }
+
+  /** The next reply that may be taken; null if there is none yet. */
+  @Nullable FramedMessage next(Conduit conduit) {
+    if (stage instanceof AwaitingLog waiting) {
+      maybeRecheck(waiting, conduit);
+    }
+    for (FramedMessage reply;
+        stage == AwaitingProbe.VERDICT && (reply = conduit.next()) != null; ) {
+      if (reply.type() == Note.TYPE && Note.read(reply) instanceof Note.Rechecked verdict) {
+        onVerdict(verdict.error());
+      } else {
+        kept.add(reply);
+      }
+    }
+    return stage != Passing.REPLIES ? null : kept.isEmpty() ? conduit.next() : kept.remove();
+  }
+
+  private void maybeRecheck(AwaitingLog waiting, Conduit conduit) {
+    long waitedNanos = client.routing.nowNanos() - waiting.sinceNanos;
+    Note.Recheck recheck = writes.recheck(waiting.touched);
+    if (recheck == null && waitedNanos < MAX_WAIT_NANOS) {
+      if (waitedNanos >= HURRY_NANOS && !waiting.hasHurried) {
+        stage = new AwaitingLog(waiting.touched, waiting.sinceNanos, true);
+        client.routing.backend.hurryLog(writes.positionToken());
+      }
+      client.wakeSoon();
+      return;
+    }
+    recheck = recheck != null ? recheck : new Note.Recheck(List.of(), true, List.of());
+    conduit.pipe.write(recheck.message().bytes());
+    boolean isAnswered = waiting.touched.stage() == Note.Touched.Stage.ANSWERED;
+    stage = isAnswered && !recheck.isClear() ? AwaitingProbe.VERDICT : Passing.REPLIES;
+  }
+
+  /** Turns the kept replies into those of a statement that has failed, if it has. */
+  private void onVerdict(byte[] error) {
+    stage = Passing.REPLIES;
+    if (error.length == 0) {
+      return;
+    }
+    while (!kept.isEmpty() && "CsV".indexOf(kept.removeLast().type()) < 0) {
+      // These came after the tag, and told of a transaction that goes on.
+    }
+    kept.add(new Note.Seen(writes.positionToken(), 0, Collisions.NONE).message());
+    kept.add(new FramedMessage('E', error, true, true));
+    kept.add(FramedMessage.of('Z', out -> out.int8('E')));
+  }
+
+  /**
+   * @param text that of the statement that has failed, if it is known
+   */
+  void onError(FramedMessage error, @Nullable Text text) {
+    if (error.field('M').equals(StaleRows.REFUSAL)) {
+      String table = writes.onRefused(FramedMessage.toText(error.field('D')));
+      Text shown = text != null ? text : new Text("COMMIT", null);
+      client.routing.tallies.onRefusedSave(
+          client
+              .routing
+              .tallies
+              .ofShown(shown.shown(), shown.kind())
+              .sentBy(ActingRole.userOf(client.state.settings)),
+          table == null ? "" : table);
+    }
+  }
+
+  /** Nothing is under way, and no transaction is open in PostgreSQL. */
+  void onIdle() {
+    writes.onIdle(client.state.token);
+    kept.clear();
+    stage = Passing.REPLIES;
+  }
+}

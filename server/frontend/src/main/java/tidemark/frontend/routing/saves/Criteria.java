@@ -1,0 +1,101 @@
+package tidemark.frontend.routing.saves;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import tidemark.core.Rows;
+import tidemark.sql.catalog.Table;
+import tidemark.sql.imprint.Targets.Target;
+import tidemark.sql.syntax.Lexeme;
+import tidemark.sql.syntax.Lexemes;
+
+/**
+ * How a query picks the rows that it shows. PostgreSQL's own answers have no plan here, so this
+ * goes by words, and errs wide.
+ *
+ * @param names all by which it may choose or sort, and those of its tables
+ * @param isAbridged whether it may pass over rows without showing them, as a total or a top ten
+ *     does
+ */
+record Criteria(Set<String> names, boolean isAbridged) {
+  private static final String ALL = "*";
+  private static final int CACHED_CHARS = 1 << 20;
+  private static final LoadingCache<String, Criteria> CACHE =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(CACHED_CHARS)
+          .<String, Criteria>weigher((sql, _) -> sql.length())
+          .build(Criteria::read);
+
+  static Criteria of(String sql) {
+    return CACHE.get(sql);
+  }
+
+  /** As {@link Table#bit}s. A table that it does not name lies behind a view or a function. */
+  long columnsIn(Target target) {
+    if (names.contains(ALL) || !names.contains(target.name())) {
+      return Rows.ALL_COLUMNS;
+    }
+    long columns = 0;
+    for (int position = 0; position < target.table().columns().size(); position++) {
+      columns |=
+          names.contains(target.table().columns().get(position).name()) ? Table.bit(position) : 0;
+    }
+    return columns;
+  }
+
+  private static Criteria read(String sql) {
+    Lexemes words = Lexemes.of(sql, _ -> {});
+    Lexemes before = words.until(0, Set.of("select"));
+    Lexemes list = words.until(before.size() + 1, Set.of("from"));
+    Lexemes after = words.until(before.size() + 1 + list.size(), Set.of());
+    Set<String> names = new HashSet<>();
+    addNames(before, names);
+    addNames(after, names);
+    Set<String> ordinals = ordinalsIn(after);
+    List<Lexemes> items = list.splitAt(",");
+    for (int i = 0; i < items.size(); i++) {
+      Lexemes item = items.get(i);
+      Lexeme last = item.at(item.size() - 1);
+      if (last.is(ALL) && !ordinals.isEmpty()) {
+        names.add(ALL);
+      } else if (ordinals.contains(String.valueOf(i + 1))
+          || names.contains(last.text())
+          || hasAny(item, "select", "distinct", "over", "filter")) {
+        addNames(item, names);
+      }
+    }
+    boolean isAbridged =
+        list.has("(")
+            || before.has("select")
+            || after.has("select")
+            || hasAny(words, "group", "distinct", "offset")
+            || (words.has("order") && hasAny(words, "limit", "fetch"));
+    return new Criteria(names, isAbridged);
+  }
+
+  /** The numbers by which {@code ORDER BY} or {@code GROUP BY} may name items. */
+  private static Set<String> ordinalsIn(Lexemes clauses) {
+    Set<String> ordinals = new HashSet<>();
+    for (int at = 0; at < clauses.size(); at++) {
+      if (clauses.at(at).is("by")) {
+        clauses.until(at + 1, Set.of("order", "limit", "offset")).splitAt(",").stream()
+            .map(item -> item.at(0).text())
+            .filter(first -> first.matches("\\d+"))
+            .forEach(ordinals::add);
+      }
+    }
+    return ordinals;
+  }
+
+  private static void addNames(Lexemes words, Set<String> names) {
+    words.all().stream().filter(Lexeme::isName).map(Lexeme::text).forEach(names::add);
+  }
+
+  private static boolean hasAny(Lexemes words, String... keywords) {
+    return Stream.of(keywords).anyMatch(words::has);
+  }
+}

@@ -1,0 +1,101 @@
+package tidemark.frontend.routing.saves;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import tidemark.core.KeyRange;
+import tidemark.core.Rows;
+import tidemark.sql.Call;
+import tidemark.sql.ResultRows;
+import tidemark.sql.ScanFilters;
+import tidemark.sql.Scanned;
+import tidemark.sql.footprint.TablePart;
+import tidemark.sql.plan.Query;
+
+/** The rows and columns that an answer depends on. It errs wide. */
+public sealed interface Extent {
+  /** It is equal for the same query with the same values. */
+  Object question();
+
+  String sql();
+
+  List<Scanned> ranges();
+
+  ScanFilters filters();
+
+  /** Whether the answer says that there is no such row. */
+  boolean showsNone();
+
+  /** Of a query that Tidemark has run. */
+  record Run(Query query, Call call, List<Scanned> ranges, ResultRows rows) implements Extent {
+    private record Question(String sql, ByteBuffer arguments) {}
+
+    private static final int MAX_BYTES_OF_NONE = 8;
+
+    @Override
+    public Object question() {
+      return new Question(sql(), ByteBuffer.wrap(call.arguments()));
+    }
+
+    @Override
+    public String sql() {
+      return call.shape().sql();
+    }
+
+    /** Another node may have run another plan, which this one's filters do not fit. */
+    @Override
+    public ScanFilters filters() {
+      ScanFilters own = query.filters(call);
+      return ranges.stream().allMatch(query::mayHaveRead) ? own : keepingAll(_ -> Rows.ALL_COLUMNS);
+    }
+
+    /** A count, a total or an {@code EXISTS} says so by its one value. */
+    @Override
+    public boolean showsNone() {
+      if (rows.count() != 1 || rows.bytes().length > MAX_BYTES_OF_NONE) {
+        return rows.count() == 0;
+      }
+      return rows.decode().getFirst().stream()
+          .allMatch(value -> value == null || value.equals(0L) || value.equals(false));
+    }
+  }
+
+  /** Of an answer that PostgreSQL or a standby has made. */
+  record Parts(Object question, String sql, List<TablePart> parts, boolean showsNone)
+      implements Extent {
+    @Override
+    public List<Scanned> ranges() {
+      List<Scanned> ranges = new ArrayList<>();
+      for (int i = 0; i < parts.size(); i++) {
+        TablePart part = parts.get(i);
+        for (KeyRange range :
+            part.covers().isEmpty()
+                ? List.of(KeyRange.all(part.table()))
+                : part.covers().getFirst()) {
+          ranges.add(new Scanned(i, range));
+        }
+      }
+      return ranges;
+    }
+
+    @Override
+    public ScanFilters filters() {
+      return keepingAll(scan -> parts.get(scan).columns());
+    }
+  }
+
+  private static ScanFilters keepingAll(IntToLongFunction columnsOfScan) {
+    return new ScanFilters() {
+      @Override
+      public long columns(int scan) {
+        return columnsOfScan.applyAsLong(scan);
+      }
+
+      @Override
+      public boolean mayKeep(int scan, byte[] row, int offset, int length) {
+        return true;
+      }
+    };
+  }
+}

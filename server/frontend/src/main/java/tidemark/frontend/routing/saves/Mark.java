@@ -1,0 +1,154 @@
+package tidemark.frontend.routing.saves;
+
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Keys;
+import tidemark.core.Rows;
+import tidemark.core.TextFormat;
+import tidemark.passthrough.wire.StaleRows;
+import tidemark.sql.catalog.Column;
+import tidemark.sql.catalog.Index;
+import tidemark.sql.catalog.KeyForm;
+import tidemark.sql.imprint.Targets.Target;
+
+/**
+ * Rows that a read got wrong.
+ *
+ * @param table as the read's catalog had it
+ * @param endsWithRepeat whether the same query, once it has the missed commit, shows these rows
+ *     rightly. It does not if they have only left its answer.
+ */
+record Mark(Target table, Subject subject, Missed missed, Read read, boolean endsWithRepeat) {
+  /** Which rows. Each names its table by the id of its primary index. */
+  sealed interface Subject {}
+
+  /** The one with a primary key. */
+  record Row(int table, byte[] key) implements Subject {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Row row && table == row.table && Arrays.equals(key, row.key);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * table + Arrays.hashCode(key);
+    }
+  }
+
+  /** Any new one with these values at these positions, where the read showed a row or none. */
+  record NewRow(int table, List<Integer> columns, List<Object> values) implements Subject {}
+
+  /**
+   * More than the log can name.
+   *
+   * @param within the read in whose ranges they lie; null if they may be any of the table's
+   */
+  record Unnamed(int table, @Nullable SiteRead within) implements Subject {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Unnamed unnamed && table == unnamed.table;
+    }
+
+    @Override
+    public int hashCode() {
+      return table;
+    }
+  }
+
+  /**
+   * The last of the commits that were missed, and what they all did.
+   *
+   * @param commitTs a read through this has them
+   * @param token that of the commit; 0 if it cannot be named
+   * @param columns those of the read's that have changed
+   * @param exists whether they left the row in its table
+   * @param isUpdate whether it was there before them too
+   */
+  record Missed(long commitTs, long token, long columns, boolean exists, boolean isUpdate) {
+    static Missed anythingThrough(long ts) {
+      return new Missed(ts, 0, Rows.ALL_COLUMNS, true, false);
+    }
+  }
+
+  /**
+   * What is kept of the {@link SiteRead}.
+   *
+   * @param chosenBy the columns by which it chose or sorted its rows
+   */
+  record Read(Object question, long chosenBy, long answeredNanos, long transaction) {}
+
+  /** This mark, standing for an earlier one of the same rows too. */
+  Mark after(Mark earlier) {
+    return new Mark(
+        table,
+        subject,
+        new Missed(
+            Math.max(missed.commitTs, earlier.missed.commitTs),
+            Math.max(missed.token, earlier.missed.token),
+            missed.columns | earlier.missed.columns,
+            missed.exists,
+            missed.isUpdate),
+        new Read(
+            read.question,
+            read.chosenBy | earlier.read.chosenBy,
+            read.answeredNanos,
+            Math.max(read.transaction, earlier.read.transaction)),
+        endsWithRepeat);
+  }
+
+  Mark of(Subject other) {
+    return new Mark(table, other, missed, read, endsWithRepeat);
+  }
+
+  /** What home probes for. A row that has no plain key stands for its whole table. */
+  StaleRows toProbe() {
+    Index key = table.table().primaryKey();
+    return switch (subject) {
+      case Row row
+          when key.forms().stream().allMatch(KeyForm::isPlain)
+              && key.columns().stream().noneMatch(position -> columnAt(position).isHidden()) ->
+          toProbe(key.columns(), Keys.decode(row.key), missed.exists);
+      case NewRow like -> toProbe(like.columns, like.values, false);
+      default -> toProbe(List.of(), List.of(), true);
+    };
+  }
+
+  private StaleRows toProbe(
+      List<Integer> positions, List<? extends @Nullable Object> values, boolean exists) {
+    List<String> texts =
+        IntStream.range(0, positions.size())
+            .mapToObj(
+                i ->
+                    TextFormat.format(
+                        columnAt(positions.get(i)).type(),
+                        Objects.requireNonNull(values.get(i)),
+                        ZoneOffset.UTC))
+            .toList();
+    String names =
+        positions.stream().map(each -> columnAt(each).name()).collect(Collectors.joining(", "));
+    // A policy may hide the row from the role, and its key with it.
+    String row =
+        positions.isEmpty() || table.hasPolicies()
+            ? ""
+            : ", row (%s)=(%s)".formatted(names, String.join(", ", texts));
+    String what =
+        missed.token == 0
+            ? "a bulk change, a migration or over 1,000 rows at or before " + missed.commitTs
+            : "the commit at " + missed.token;
+    return new StaleRows(
+        table.oid(),
+        positions.stream().map(table.numbers()::get).toList(),
+        texts,
+        exists,
+        "Table %s%s: the read missed %s.".formatted(table.fullName(), row, what));
+  }
+
+  private Column columnAt(int position) {
+    return table.table().columns().get(position);
+  }
+}

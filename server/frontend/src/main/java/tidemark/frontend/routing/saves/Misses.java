@@ -1,0 +1,213 @@
+package tidemark.frontend.routing.saves;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Keys;
+import tidemark.core.Opaque;
+import tidemark.core.Rows;
+import tidemark.log.KeyChange;
+import tidemark.origin.LogSight;
+import tidemark.sql.ScanFilters;
+import tidemark.sql.Scanned;
+import tidemark.sql.catalog.Index;
+import tidemark.sql.catalog.Table;
+import tidemark.sql.imprint.Targets.Target;
+
+/** Asks the log what one read has missed. */
+final class Misses {
+  private static final int MAX_ROWS = 1_000;
+
+  /** What the missed commits did to one row. */
+  private static final class History {
+    final Target table;
+    long firstCommitTs = Long.MAX_VALUE;
+    long commitTs;
+    long token;
+    long columns;
+    boolean existed;
+    boolean exists;
+    boolean wasKept;
+    boolean isKept;
+    boolean isReadByKey;
+
+    /** The columns that the scan has fixed, and a version of the row that it keeps. */
+    long pinned;
+
+    byte[] keptRow = KeyChange.UNKNOWN;
+
+    History(Target table) {
+      this.table = table;
+    }
+
+    /** A row that moves within an index has two changes in one commit. */
+    void add(KeyChange change, ScanFilters filters, int scan) {
+      boolean isUpdate = change.changedColumns() != Rows.ALL_COLUMNS;
+      boolean keptBefore = change.mayKeepBefore(filters, scan);
+      boolean keptAfter = change.mayKeepAfter(filters, scan);
+      if (change.commitTs() <= firstCommitTs) {
+        boolean isSame = change.commitTs() == firstCommitTs;
+        wasKept = keptBefore || (isSame && wasKept);
+        existed = isUpdate || !KeyChange.isAbsent(change.before()) || (isSame && existed);
+        firstCommitTs = change.commitTs();
+      }
+      if (change.commitTs() >= commitTs) {
+        boolean isSame = change.commitTs() == commitTs;
+        isKept = keptAfter || (isSame && isKept);
+        exists = isUpdate || !KeyChange.isAbsent(change.after()) || (isSame && exists);
+        commitTs = change.commitTs();
+        token = change.firstTs();
+      }
+      columns |= change.changedColumns() & filters.columns(scan);
+      keptRow = keptBefore ? change.knownBefore() : change.knownAfter();
+    }
+  }
+
+  private final SiteRead read;
+  private final long throughTs;
+  private final Map<Mark.Row, History> rows = new LinkedHashMap<>();
+  private final Set<Integer> unnamed = new LinkedHashSet<>();
+
+  /** All that it has found, and those of updated rows that were read by their keys. */
+  final List<Mark> marks = new ArrayList<>();
+
+  final List<Mark> byKey = new ArrayList<>();
+
+  private Misses(SiteRead read, long throughTs) {
+    this.read = read;
+    this.throughTs = throughTs;
+  }
+
+  /**
+   * Null if it has missed nothing, as is usual.
+   *
+   * @param throughTs a position from after the read came, which the log has reached
+   * @param countsMigrations false if one that the log shows may have been sent after the read
+   */
+  static @Nullable Misses of(
+      SiteRead read, LogSight sight, long throughTs, boolean countsMigrations) {
+    if (!sight.history().equals(read.history())) {
+      return ofAnything(read, throughTs);
+    }
+    long version = sight.catalog().version();
+    boolean isMigrated = countsMigrations && version > read.throughTs() && version <= throughTs;
+    List<Scanned> suspects = sight.suspectsAmong(read.extent().ranges(), read.throughTs());
+    if (suspects.isEmpty() && !isMigrated) {
+      return null;
+    }
+    Misses misses = new Misses(read, throughTs);
+    for (int table : isMigrated ? read.tables() : List.<Integer>of()) {
+      if (!Objects.equals(
+          read.targets().catalog().tableOfIndex(table), sight.catalog().tableOfIndex(table))) {
+        misses.unnamed.add(table);
+      }
+    }
+    ScanFilters filters = read.extent().filters();
+    suspects.forEach(scanned -> misses.search(scanned, filters, sight));
+    return misses.marked();
+  }
+
+  /** For a read that the log cannot judge. */
+  static Misses ofAnything(SiteRead read, long throughTs) {
+    Misses misses = new Misses(read, throughTs);
+    misses.unnamed.addAll(read.tables());
+    return misses.marked();
+  }
+
+  private void search(Scanned scanned, ScanFilters filters, LogSight sight) {
+    Target target = read.tableOf(scanned);
+    if (target == null || unnamed.contains(target.id())) {
+      return;
+    }
+    Index index = Objects.requireNonNull(read.targets().catalog().index(scanned.range().indexId()));
+    List<KeyChange> changes = sight.missedBy(scanned, filters, read.throughTs(), throughTs);
+    for (KeyChange change : changes == null ? List.<KeyChange>of() : changes) {
+      Mark.Row row = new Mark.Row(target.id(), target.table().primaryKeyIn(index, change.key()));
+      History history = rows.computeIfAbsent(row, _ -> new History(target));
+      history.add(change, filters, scanned.scan());
+      history.isReadByKey |= read.isOneKey(scanned.range());
+      history.pinned = filters.pinnedColumns(scanned.scan()) | fixedBy(scanned, index);
+    }
+    if (changes == null || rows.size() > MAX_ROWS) {
+      unnamed.add(target.id());
+      rows.keySet().removeIf(row -> row.table() == target.id());
+    }
+  }
+
+  private static long fixedBy(Scanned scanned, Index index) {
+    long columns = 0;
+    int count = Math.min(Keys.countSharedColumns(scanned.range()), index.columns().size());
+    for (int i = 0; i < count; i++) {
+      columns |= index.form(i).isPlain() ? Table.bit(index.columns().get(i)) : 0;
+    }
+    return columns;
+  }
+
+  private Misses marked() {
+    if (rows.isEmpty() && unnamed.isEmpty()) {
+      return this;
+    }
+    Object question = read.extent().question();
+    Criteria criteria = Criteria.of(read.extent().sql());
+    Map<Integer, Mark.Read> readsByTable = new LinkedHashMap<>();
+    Function<Target, Mark.Read> readOf =
+        table ->
+            readsByTable.computeIfAbsent(
+                table.id(),
+                _ ->
+                    new Mark.Read(
+                        question,
+                        criteria.columnsIn(table),
+                        read.answeredNanos(),
+                        read.transaction()));
+    rows.forEach((row, history) -> mark(row, history, readOf.apply(history.table)));
+    for (int id : unnamed) {
+      Target table = read.targets().ofTable(id);
+      if (table != null) {
+        Mark.Missed missed = Mark.Missed.anythingThrough(throughTs);
+        marks.add(new Mark(table, new Mark.Unnamed(id, read), missed, readOf.apply(table), true));
+      }
+    }
+    return this;
+  }
+
+  private void mark(Mark.Row row, History history, Mark.Read origin) {
+    boolean isUpdate = history.existed && history.exists;
+    Mark.Missed missed =
+        new Mark.Missed(history.commitTs, history.token, history.columns, history.exists, isUpdate);
+    Mark mark = new Mark(history.table, row, missed, origin, history.isKept || !history.exists);
+    marks.add(mark);
+    if (history.isReadByKey && isUpdate) {
+      byKey.add(mark);
+    }
+    if (history.wasKept != history.isKept && (history.wasKept || read.extent().showsNone())) {
+      marks.add(new Mark(history.table, like(history), missed, origin, true));
+    }
+  }
+
+  private static Mark.NewRow like(History history) {
+    List<Integer> columns = new ArrayList<>();
+    List<Object> values = new ArrayList<>();
+    Table table = history.table.table();
+    byte[] row = history.keptRow;
+    @Nullable Object[] all = row.length == 0 ? new Object[0] : table.decode(row, 0, row.length);
+    // The last bit stands for several columns.
+    for (int position = 0; position < Math.min(all.length, Long.SIZE - 1); position++) {
+      Object value = all[position];
+      if ((history.pinned & Table.bit(position)) != 0
+          && value != null
+          && !(value instanceof Opaque)
+          && !table.columns().get(position).isHidden()) {
+        columns.add(position);
+        values.add(value);
+      }
+    }
+    return new Mark.NewRow(history.table.id(), columns, values);
+  }
+}

@@ -1,0 +1,268 @@
+package tidemark.frontend.routing.saves;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.KeyRange;
+import tidemark.core.Scheduler;
+import tidemark.origin.LogSight;
+import tidemark.origin.Read;
+import tidemark.sql.Scanned;
+import tidemark.sql.imprint.Selection;
+
+/** What one session has read in the site, and which of those rows it got wrong. */
+public final class SessionReads {
+  /**
+   * For so long a row stays stale beyond its transaction. A program that keeps a copy for longer
+   * would lose commits on a direct connection too.
+   */
+  static final long STALE_NANOS = 10 * Scheduler.SECONDS;
+
+  private static final long RETRY_NANOS = 3 * Scheduler.SECONDS;
+  private static final int MAX_UNRESOLVED = 1 << 17;
+  private static final int MAX_MARKS = 1 << 14;
+  private static final int MAX_REREADS = 128;
+  private static final int MAX_KEYS_OF_READ = 16;
+  private static final int BYTES_OF_ENTRY = 200;
+
+  /** The question of the marks that stand for too many others. No read repeats it. */
+  private static final Object OVERFLOW = new Object();
+
+  final ReadSweep sweep;
+  final String role;
+  private final LongSupplier transaction;
+  private final ArrayDeque<SiteRead> unresolved = new ArrayDeque<>();
+
+  /** The latest reads. They are held against a mark only when a write may hit it. */
+  private final ArrayDeque<Reread> rereads = new ArrayDeque<>();
+
+  /** By the question of the read that made them. */
+  private final Map<Object, Map<Mark.Subject, Mark>> marks = new LinkedHashMap<>();
+
+  private int markCount;
+  private boolean isHeld;
+  private boolean isClosed;
+
+  /** The table of its last refusal, until it writes there; otherwise 0. */
+  private int refusedTable;
+
+  private long refusedNanos;
+
+  /**
+   * @param transaction gives how many the session has ended
+   */
+  public SessionReads(ReadSweep sweep, String role, LongSupplier transaction) {
+    this.sweep = sweep;
+    this.role = role;
+    this.transaction = transaction;
+  }
+
+  public long heldBytes() {
+    return (long) BYTES_OF_ENTRY * (unresolved.size() + rereads.size() + markCount);
+  }
+
+  public void add(SiteRead read) {
+    remember(read);
+    if (read.isFresh()) {
+      endRepeated(read);
+      return;
+    }
+    unresolved.add(read);
+    sweep.add(this, read);
+    if (unresolved.size() > MAX_UNRESOLVED) {
+      SiteRead oldest = unresolved.remove();
+      keep(Misses.ofAnything(oldest, oldest.throughTs() + 1));
+    }
+    List<Scanned> ranges = read.extent().ranges();
+    for (int i = 0; i < ranges.size() && ranges.size() <= MAX_KEYS_OF_READ; i++) {
+      KeyRange range = ranges.get(i).range();
+      if (read.isOneKey(range)) {
+        sweep.shared.onReadByKey(
+            role, range.indexId(), range.low(), read.answeredNanos(), sweep.resolvedBeforeNanos);
+      }
+    }
+  }
+
+  /** PostgreSQL has answered a query with so many rows. */
+  public void addPassed(Selection selection, long rows, long sentNanos) {
+    remember(new PassedRead(selection, rows, sentNanos, sweep.nowNanos()));
+  }
+
+  private void remember(Reread read) {
+    rereads.add(read);
+    if (rereads.size() > MAX_REREADS) {
+      rereads.remove();
+    }
+    if (!isHeld) {
+      isHeld = true;
+      sweep.hold(this);
+    }
+  }
+
+  /** Its unresolved reads still protect their rows from the role's other connections. */
+  public void close() {
+    isClosed = true;
+    rereads.clear();
+    marks.clear();
+    markCount = 0;
+  }
+
+  /** Resolves what the log allows. Gives whether that is all. */
+  public boolean resolveAll() {
+    return unresolved.isEmpty() || resolveThrough(unresolved.getLast(), sweep.nowNanos());
+  }
+
+  /** Gives whether a read of its own, and all before it, have been resolved. */
+  boolean resolveThrough(SiteRead last, long nowNanos) {
+    while (!unresolved.isEmpty()
+        && unresolved.element().answeredNanos() - last.answeredNanos() <= 0) {
+      SiteRead read = unresolved.element();
+      // The floor of a read that may be this stale is the first proof since the read came.
+      LogSight sight = sweep.backend.sight(0, Math.max(0, nowNanos - read.cameNanos()));
+      if (sight == null) {
+        return false;
+      }
+      long throughTs =
+          Math.min(
+              sight.isFloorProved() ? sight.floorTs() : Long.MAX_VALUE,
+              sweep.shared.positionAfter(read.cameNanos()));
+      if (throughTs > sight.closedTs()) {
+        return false;
+      }
+      unresolved.remove();
+      endRepeated(read);
+      keep(Misses.of(read, sight, throughTs, !sweep.shared.hasMigratedSince(read.cameNanos())));
+    }
+    return true;
+  }
+
+  /** Spares a session that keeps asking the same from piling up marks. */
+  private void endRepeated(SiteRead read) {
+    Map<Mark.Subject, Mark> earlier = markCount == 0 ? null : marks.get(read.extent().question());
+    if (earlier != null) {
+      remove(
+          earlier,
+          mark ->
+              mark.endsWithRepeat()
+                  && !isOfOpenTransaction(mark.read().transaction())
+                  && (read.throughTs() >= mark.missed().commitTs()
+                      || mark.subject() instanceof Mark.Unnamed));
+    }
+  }
+
+  private void keep(@Nullable Misses misses) {
+    if (misses != null) {
+      misses.byKey.forEach(mark -> sweep.shared.publish(role, mark));
+      if (!isClosed) {
+        misses.marks.forEach(this::keep);
+      }
+      if (markCount > MAX_MARKS) {
+        widenMarks();
+      }
+    }
+  }
+
+  private void keep(Mark mark) {
+    Map<Mark.Subject, Mark> own =
+        marks.computeIfAbsent(mark.read().question(), _ -> new LinkedHashMap<>(4));
+    markCount -= own.size();
+    own.merge(mark.subject(), mark, (earlier, later) -> later.after(earlier));
+    markCount += own.size();
+  }
+
+  private void widenMarks() {
+    List<Mark> all = marks().toList();
+    marks.clear();
+    markCount = 0;
+    long latestNanos = sweep.nowNanos();
+    for (Mark mark : all) {
+      keep(
+          new Mark(
+              mark.table(),
+              new Mark.Unnamed(mark.table().id(), null),
+              Mark.Missed.anythingThrough(mark.missed().commitTs()),
+              new Mark.Read(
+                  OVERFLOW, mark.read().chosenBy(), latestNanos, mark.read().transaction()),
+              false));
+    }
+  }
+
+  private void remove(Map<Mark.Subject, Mark> some, Predicate<Mark> isOver) {
+    markCount -= some.size();
+    some.values().removeIf(isOver);
+    markCount += some.size();
+  }
+
+  /** Drops what no longer matters. Gives whether nothing is left. */
+  boolean expire(long nowNanos) {
+    marks.values().forEach(some -> remove(some, mark -> isExpired(mark, nowNanos)));
+    marks.values().removeIf(Map::isEmpty);
+    while (!unresolved.isEmpty()
+        && isExpired(
+            unresolved.element().answeredNanos(), unresolved.element().transaction(), nowNanos)) {
+      unresolved.remove();
+    }
+    long keptNanos =
+        markCount == 0 ? SharedReads.WINDOW_NANOS + Read.MAX_STALENESS_NANOS : STALE_NANOS;
+    while (!rereads.isEmpty() && nowNanos - rereads.element().answeredNanos() > keptNanos) {
+      rereads.remove();
+    }
+    isHeld = markCount > 0 || !unresolved.isEmpty() || !rereads.isEmpty();
+    return !isHeld;
+  }
+
+  boolean isExpired(Mark mark, long nowNanos) {
+    return isExpired(mark.read().answeredNanos(), mark.read().transaction(), nowNanos);
+  }
+
+  private boolean isExpired(long answeredNanos, long ownTransaction, long nowNanos) {
+    return nowNanos - answeredNanos > STALE_NANOS && !isOfOpenTransaction(ownTransaction);
+  }
+
+  boolean isOfOpenTransaction(long number) {
+    return !isClosed && number == transaction.getAsLong();
+  }
+
+  Collection<SiteRead> unresolved() {
+    return unresolved;
+  }
+
+  Stream<Mark> marks() {
+    return marks.values().stream().flatMap(some -> some.values().stream());
+  }
+
+  /** Whether it has read the marked rows again since the commit that was missed. */
+  boolean hasReread(Mark mark, byte @Nullable [] row) {
+    for (Reread read : rereads.reversed()) {
+      if (read.shows(mark, row)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Whether a read is likely to be that of a retry, and has to be fresh. On a row that changes in
+   * each round trip, it would otherwise be stale again for ever.
+   */
+  public boolean mustBeFresh(@Nullable List<Integer> tables) {
+    return refusedTable != 0
+        && (tables == null || tables.contains(refusedTable))
+        && sweep.nowNanos() - refusedNanos < RETRY_NANOS;
+  }
+
+  void onRefused(int table) {
+    refusedTable = table;
+    refusedNanos = sweep.nowNanos();
+  }
+
+  void onWritten(int table) {
+    refusedTable = table == refusedTable ? 0 : refusedTable;
+  }
+}

@@ -1,0 +1,100 @@
+package tidemark.frontend.routing.saves;
+
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.KeyRange;
+import tidemark.core.Keys;
+import tidemark.sql.ScanFilters;
+import tidemark.sql.Scanned;
+import tidemark.sql.catalog.Index;
+import tidemark.sql.catalog.Table;
+import tidemark.sql.imprint.Targets;
+
+/**
+ * A query of tables that the site has answered.
+ *
+ * @param tables the ids of their primary indexes
+ * @param targets of the catalog that it was answered under
+ * @param throughTs it has every commit up to this, in that history
+ * @param cameNanos when its turn came
+ * @param transaction how many its session had ended before, or {@link #NO_TRANSACTION}
+ * @param isFresh whether it has waited for all that a read sent home would have seen
+ */
+public record SiteRead(
+    Extent extent,
+    List<Integer> tables,
+    Targets targets,
+    UUID history,
+    long throughTs,
+    long cameNanos,
+    long answeredNanos,
+    long transaction,
+    boolean isFresh)
+    implements Reread {
+  public static final long NO_TRANSACTION = -1;
+
+  /** Null if the range is of no table of its catalog. */
+  Targets.@Nullable Target tableOf(Scanned scanned) {
+    Table table = targets.catalog().tableOfIndex(scanned.range().indexId());
+    return table == null ? null : targets.ofTable(table.primaryKey().id());
+  }
+
+  /** Whether a range holds just one primary key, which is then its lower end. */
+  boolean isOneKey(KeyRange range) {
+    Table table = targets.catalog().tableOfIndex(range.indexId());
+    return table != null
+        && table.primaryKey().id() == range.indexId()
+        && range.isPrefix()
+        && Keys.countColumns(range.low()) == table.primaryKey().columns().size();
+  }
+
+  /** False only if the write changes no row that lies in this read's ranges, or ever has. */
+  boolean mayHaveRowsOf(Write write) {
+    Table table = targets.catalog().tableOfIndex(write.target().id());
+    return !write.target().table().equals(table)
+        || extent.ranges().stream().anyMatch(scanned -> write.mayReach(scanned.range()));
+  }
+
+  @Override
+  public boolean shows(Mark mark, byte @Nullable [] row) {
+    if (throughTs < mark.missed().commitTs() || !tables.contains(mark.table().id())) {
+      return false;
+    }
+    boolean isRepeat = extent.question().equals(mark.read().question());
+    if (isRepeat && mark.endsWithRepeat()) {
+      return true;
+    }
+    if (!(mark.subject() instanceof Mark.Row marked && extent instanceof Extent.Run)) {
+      return false;
+    }
+    List<Scanned> ranges = extent.ranges();
+    boolean showsAll = isRepeat || !Criteria.of(extent.sql()).isAbridged();
+    boolean isByKey = !ranges.isEmpty() && isOneKey(ranges.getFirst().range());
+    if (!showsAll && !isByKey) {
+      return false;
+    }
+    ScanFilters filters = extent.filters();
+    return (showsAll ? ranges : ranges.subList(0, 1))
+        .stream().anyMatch(scanned -> shows(scanned, filters, mark, marked.key(), row));
+  }
+
+  private boolean shows(
+      Scanned scanned, ScanFilters filters, Mark mark, byte[] key, byte @Nullable [] row) {
+    KeyRange range = scanned.range();
+    Table table = targets.catalog().tableOfIndex(range.indexId());
+    Index index = targets.catalog().index(range.indexId());
+    boolean exists = mark.missed().exists();
+    if (table == null
+        || index == null
+        || table.primaryKey().id() != mark.table().id()
+        || (exists && (mark.missed().columns() & ~filters.columns(scanned.scan())) != 0)) {
+      return false;
+    }
+    if (row == null || (!exists && isOneKey(range))) {
+      return isOneKey(range) && range.contains(key);
+    }
+    return range.contains(table.key(index, row, 0, row.length))
+        && filters.mayKeep(scanned.scan(), row, 0, row.length);
+  }
+}
