@@ -1,5 +1,6 @@
 package tidemark.sql.imprint;
 
+import tidemark.core.DateTimes;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -53,6 +54,7 @@ public final class Additions {
    * statement.
    *
    * @param arguments as for {@link Imprints#of}
+   * @param nowMicros since 1970
    */
   public static long columnsOf(
       Shape shape,
@@ -164,7 +166,8 @@ public final class Additions {
   }
 
   private boolean isNearNow(Object time, long offsetMicros) {
-    long micros = (Long) time - offsetMicros;
-    return micros > nowMicros - PRESENT_MICROS && micros < nowMicros + PRESENT_MICROS;
+    long micros = (Long) time;
+ long present = DateTimes.fromUnixMicros(nowMicros) + offsetMicros;
+ return micros > present - PRESENT_MICROS && micros < present + PRESENT_MICROS;
   }
 }
