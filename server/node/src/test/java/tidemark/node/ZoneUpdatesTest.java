@@ -36,8 +36,7 @@ class ZoneUpdatesTest {
     DifferingZones zones = DifferingZones.of(unknown, Map.of("Asia/Dubai", List.of(offset)));
     Definitions definitions =
         new Definitions(
-            18_0000, Map.of(), Map.of(), Map.of(), false, Map.of(), Map.of(), zones, "run",
-            Map.of());
+            18_0000, Map.of(), Map.of(), Map.of(), false, Map.of(), Map.of(), zones, "run");
     return Catalog.mirroring(new Origin("shop", 1, definitions), Catalog.EMPTY.nextId(), List.of());
   }
 }

@@ -18,8 +18,8 @@ import tidemark.sql.catalog.Definitions.Schema;
  * Turns one catalog of a mirror into the next. With thousands of tables a catalog is megabytes, and
  * a migration changes one of them. The new catalog shares all the rest with the old one.
  *
- * <p>It is written as a catalog that has only the changed tables, roles, schemas, relations and
- * reactions, followed by the names of those that have gone.
+ * <p>It is written as a catalog that has only the changed tables, roles, schemas and relations,
+ * followed by the names of those that have gone.
  */
 public final class CatalogPatch {
   private CatalogPatch() {}
@@ -41,9 +41,7 @@ public final class CatalogPatch {
           goneRelations.put(name, gone(earlier, schema.relations()));
           return schema.with(changed(earlier, schema.relations()));
         });
-    Definitions definitions =
-        Definitions.NONE.with(
-            changed(old.roles(), now.roles()), schemas, changed(old.reactions(), now.reactions()));
+    Definitions definitions = Definitions.NONE.with(changed(old.roles(), now.roles()), schemas);
     List<Table> tables =
         after.tables().stream().filter(table -> !table.equals(before.table(table.name()))).toList();
     ByteWriter out = new ByteWriter().varLong(before.version());
@@ -54,7 +52,7 @@ public final class CatalogPatch {
     out.list(
         goneRelations.entrySet(),
         (each, o) -> writeNames(each.getValue(), o.string(each.getKey())));
-    writeNames(gone(old.reactions(), now.reactions()), out);
+
     return out.toBytes();
   }
 
@@ -78,28 +76,22 @@ public final class CatalogPatch {
         };
     in.list(from -> whole.apply(from.string(), readNames(from)))
         .forEach(each -> schemas.put(each.getKey(), each.getValue()));
-    Map<String, List<Reaction>> reactions =
-        patched(
-            old.reactions(), in.remaining() == 0 ? List.of() : readNames(in), changed.reactions());
     return Catalog.mirroring(
-        new Origin(origin.database(), origin.walOffset(), old.with(roles, schemas, reactions)),
+        new Origin(origin.database(), origin.walOffset(), old.with(roles, schemas)),
         changes.nextId(),
         tables.values().stream()
             .sorted(Comparator.comparingInt(table -> table.primaryKey().id()))
             .toList());
   }
 
-  /** Whether all but the roles, the schemas and the reactions is the same. */
+  /** Whether all but the roles and the schemas is the same. */
   static boolean haveSameGround(Origin one, Origin other) {
     return Arrays.equals(ground(one), ground(other));
   }
 
   private static byte[] ground(Origin origin) {
     ByteWriter out = new ByteWriter();
-    new Origin(
-            origin.database(),
-            origin.walOffset(),
-            origin.definitions().with(Map.of(), Map.of(), Map.of()))
+    new Origin(origin.database(), origin.walOffset(), origin.definitions().with(Map.of(), Map.of()))
         .writeTo(out);
     return out.toBytes();
   }

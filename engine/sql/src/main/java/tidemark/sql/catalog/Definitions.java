@@ -4,7 +4,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.DifferingZones;
 import tidemark.core.collation.Collation;
@@ -18,7 +17,6 @@ import tidemark.sql.ColumnSource;
  * @param collations those that columns have and that are deterministic, and the default
  * @param hasOwnCasts whether users have made casts between types on which sites compute
  * @param routines the functions and operators that users have made, in any schema
- * @param reactions by the name of a relation or a routine. They bear on no query's answer.
  * @param plainTypes the names, by id, of the types whose input is known to depend on its text alone
  * @param serverStart when PostgreSQL started, in seconds since 1970; empty if that is not known
  */
@@ -32,7 +30,6 @@ public record Definitions(
     Map<Long, String> plainTypes,
     DifferingZones zones,
     String serverStart,
-    Map<String, List<Reaction>> reactions,
     TakenOut takenOut) {
   public static final Definitions NONE = noneOn("");
   public static final long DEFAULT_COLLATION = 100;
@@ -56,8 +53,7 @@ public record Definitions(
       Map<String, Routine> routines,
       Map<Long, String> plainTypes,
       DifferingZones zones,
-      String serverStart,
-      Map<String, List<Reaction>> reactions) {
+      String serverStart) {
     this(
         serverVersion,
         roles,
@@ -68,7 +64,6 @@ public record Definitions(
         plainTypes,
         zones,
         serverStart,
-        reactions,
         TakenOut.NOTHING);
   }
 
@@ -83,8 +78,7 @@ public record Definitions(
         Map.of(),
         Map.of(),
         DifferingZones.NONE,
-        serverStart,
-        Map.of());
+        serverStart);
   }
 
   /** None for a catalog that mirrors nothing. */
@@ -126,24 +120,12 @@ public record Definitions(
                     && !entry.equals(PassedThrough.OTHER));
   }
 
-  public <T extends Reaction> Stream<T> reactionsOf(String name, Class<T> kind) {
-    return reactions.getOrDefault(name, List.of()).stream()
-        .filter(kind::isInstance)
-        .map(kind::cast);
-  }
-
-  Definitions with(
-      Map<String, Role> otherRoles,
-      Map<String, Schema> otherSchemas,
-      Map<String, List<Reaction>> otherReactions) {
-    return with(otherRoles, otherSchemas, otherReactions, takenOut);
+  Definitions with(Map<String, Role> otherRoles, Map<String, Schema> otherSchemas) {
+    return with(otherRoles, otherSchemas, takenOut);
   }
 
   public Definitions with(
-      Map<String, Role> otherRoles,
-      Map<String, Schema> otherSchemas,
-      Map<String, List<Reaction>> otherReactions,
-      TakenOut otherTakenOut) {
+      Map<String, Role> otherRoles, Map<String, Schema> otherSchemas, TakenOut otherTakenOut) {
     return new Definitions(
         serverVersion,
         otherRoles,
@@ -154,7 +136,6 @@ public record Definitions(
         plainTypes,
         zones,
         serverStart,
-        otherReactions,
         otherTakenOut);
   }
 

@@ -51,7 +51,8 @@ final class DefinitionsCodec {
         (each, to) -> to.varLong(each.getKey()).string(each.getValue()));
     definitions.zones().writeTo(out);
     out.string(definitions.serverStart());
-    writeNamed(definitions.reactions(), (each, to) -> to.list(each, Reaction::writeTo), out);
+    // No reactions.
+    out.varLong(0);
     TakenOut takenOut = definitions.takenOut();
     if (!takenOut.equals(TakenOut.NOTHING)) {
       writeNames(new TreeSet<>(takenOut.tables()), out);
@@ -79,13 +80,33 @@ final class DefinitionsCodec {
         readMap(in, ByteReader::varLong, ByteReader::string),
         DifferingZones.readFrom(in),
         in.remaining() == 0 ? "" : in.string(),
-        hasReactions
-            ? readMap(in, ByteReader::string, from -> from.list(Reaction::readFrom))
-            : Map.of(),
-        !hasTakenOut
-            ? TakenOut.NOTHING
-            : new TakenOut(
-                Set.copyOf(in.list(ByteReader::string)), Set.copyOf(in.list(ByteReader::string))));
+        readRest(in, hasReactions, hasTakenOut));
+  }
+
+  private static TakenOut readRest(ByteReader in, boolean hasReactions, boolean hasTakenOut) {
+    if (hasReactions) {
+      var _ = readMap(in, ByteReader::string, from -> from.list(DefinitionsCodec::skipReaction));
+    }
+    return hasTakenOut
+        ? new TakenOut(
+            Set.copyOf(in.list(ByteReader::string)), Set.copyOf(in.list(ByteReader::string)))
+        : TakenOut.NOTHING;
+  }
+
+  /** The mirrors of release 0.3 have stored calls, foreign keys, defaults and bodies. */
+  private static List<?> skipReaction(ByteReader in) {
+    return switch (in.int8()) {
+      case 'c' -> List.of(in.int8(), in.list(ByteReader::string), in.string());
+      case 'k' ->
+          List.of(
+              in.int8(),
+              in.list(ByteReader::string),
+              in.string(),
+              in.list(ByteReader::string),
+              in.bool());
+      case 'd', 'b' -> List.of(in.string());
+      default -> throw ByteReader.malformed();
+    };
   }
 
   private static void writeRoutine(Routine routine, ByteWriter out) {

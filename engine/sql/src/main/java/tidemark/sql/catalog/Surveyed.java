@@ -72,7 +72,6 @@ public final class Surveyed {
                 definitions.plainTypes(),
                 zones.apply(definitions),
                 definitions.serverStart(),
-                definitions.reactions(),
                 definitions.takenOut())),
         catalog.nextId(),
         catalog.tables());

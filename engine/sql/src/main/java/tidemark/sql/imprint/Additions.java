@@ -1,6 +1,5 @@
 package tidemark.sql.imprint;
 
-import tidemark.core.DateTimes;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -10,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.BinaryFormat;
+import tidemark.core.DateTimes;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
 import tidemark.core.TextFormat;
@@ -167,7 +167,7 @@ public final class Additions {
 
   private boolean isNearNow(Object time, long offsetMicros) {
     long micros = (Long) time;
- long present = DateTimes.fromUnixMicros(nowMicros) + offsetMicros;
- return micros > present - PRESENT_MICROS && micros < present + PRESENT_MICROS;
+    long present = DateTimes.fromUnixMicros(nowMicros) + offsetMicros;
+    return micros > present - PRESENT_MICROS && micros < present + PRESENT_MICROS;
   }
 }

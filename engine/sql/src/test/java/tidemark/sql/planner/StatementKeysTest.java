@@ -73,7 +73,7 @@ class StatementKeysTest {
 
   private static boolean takesOut(String given, String sent) {
     TakenOut out = new TakenOut(Set.of(), Set.of(StatementKeys.ofShape(Redaction.shapeOf(given))));
-    Origin origin = new Origin("shop", 0, Definitions.NONE.with(Map.of(), Map.of(), Map.of(), out));
+    Origin origin = new Origin("shop", 0, Definitions.NONE.with(Map.of(), Map.of(), out));
     try {
       StatementKeys.requireInSites(sent, Catalog.mirroring(origin, 1, List.of()));
       return false;

@@ -35,7 +35,7 @@ class UnknownZoneTest {
     DifferingZones zones = DifferingZones.of(List.of("Europe/Berlin"), Map.of());
     Definitions definitions =
         new Definitions(
-            18_0000, Map.of(), Map.of(), Map.of(), false, Map.of(), Map.of(), zones, "", Map.of());
+            18_0000, Map.of(), Map.of(), Map.of(), false, Map.of(), Map.of(), zones, "");
     Catalog catalog = Catalog.mirroring(new Origin("", 0, definitions), 1, List.of());
     Shape shape = new Shape(sql, List.of());
     Query query = (Query) Plans.compile(shape, new Compilation(catalog, shape));

@@ -187,7 +187,6 @@ class ServerSettingsTest extends MirrorTest {
         real.routines(),
         real.hasUserCasts(),
         real.sources(),
-        real.reactions(),
         real.plainTypes(),
         real.zones(),
         real.publication(),

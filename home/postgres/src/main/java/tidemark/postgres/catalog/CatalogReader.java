@@ -121,11 +121,7 @@ public final class CatalogReader {
 
   /** What the last reading found, by relation. */
   private record Known(
-      Map<Long, Long> versions,
-      Map<Long, List<Attribute>> columns,
-      Map<Long, Relation> tables,
-      String codeVersion,
-      @Nullable ReactionReader reactions) {}
+      Map<Long, Long> versions, Map<Long, List<Attribute>> columns, Map<Long, Relation> tables) {}
 
   final Link link;
   final RoleTraces roleTraces = new RoleTraces();
@@ -147,7 +143,7 @@ public final class CatalogReader {
   private final CompletableFuture<?> libraryChecks;
   private boolean lacksTexts;
   private long retryNanos;
-  private Known known = new Known(Map.of(), Map.of(), Map.of(), "", null);
+  private Known known = new Known(Map.of(), Map.of(), Map.of());
 
   public CatalogReader(Link link, Supplier<TableFilter> filter, @Nullable Definitions sealed) {
     this.sealed = sealed;
@@ -263,7 +259,6 @@ public final class CatalogReader {
     tables.keySet().removeIf(isOutdated);
 
     String codeVersion = RoutineReader.withoutTables(code.version());
-    ReactionReader lastReactions = codeVersion.equals(known.codeVersion) ? known.reactions : null;
 
     Batch batch = new Batch();
     String describedIds = arrayOf(described.stream());
@@ -271,12 +266,10 @@ public final class CatalogReader {
     batch.execute(
         """
         SELECT set_config('tidemark.changed', ?, true) IS NULL,
-          set_config('tidemark.redescribed', ?, true) IS NULL,
-          set_config('tidemark.reacting', ?, true) IS NULL
+          set_config('tidemark.redescribed', ?, true) IS NULL
         """,
         arrayOf(changed.stream()),
-        arrayOf(changed.stream().filter(described::contains)),
-        arrayOf((lastReactions == null ? versions.keySet() : changed).stream()));
+        arrayOf(changed.stream().filter(described::contains)));
     CollationReader collations =
         new CollationReader(batch, usedIn("attcollation"), usedIn(columns, Attribute::collation));
     Map<Long, DataType> types = types(batch, usedIn(columns, Attribute::type));
@@ -305,7 +298,6 @@ public final class CatalogReader {
                     name(row, 1),
                     row.getBoolean(3) ? "it is a materialized view" : "it is a foreign table"));
     RoutineReader routines = new RoutineReader(batch, code);
-    ReactionReader reactions = new ReactionReader(batch, code, lastReactions, isOutdated);
     List<String> typeNames =
         batch.list(
             "SELECT DISTINCT typname FROM " + Fingerprint.OWN_TYPES + " ORDER BY 1",
@@ -317,7 +309,7 @@ public final class CatalogReader {
 
     libraryChecks.join();
     tables.putAll(changedTables);
-    known = new Known(versions, columns, tables, codeVersion, reactions);
+    known = new Known(versions, columns, tables);
     names.onRead();
     code.onRead();
     ownTypeNames = List.copyOf(typeNames);
@@ -337,7 +329,6 @@ public final class CatalogReader {
         routines.candidates(),
         routines.hasUserCasts(),
         routines.sources(),
-        reactions.reactions(),
         routines.plainTypes(),
         sealed == null
             ? DifferingZones.NONE

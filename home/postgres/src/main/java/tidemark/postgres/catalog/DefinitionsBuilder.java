@@ -50,8 +50,7 @@ final class DefinitionsBuilder {
         builder.routines(),
         server.plainTypes(),
         server.zones(),
-        server.database().serverStart(),
-        server.reactions());
+        server.database().serverStart());
   }
 
   private Map<String, Definitions.Routine> routines() {

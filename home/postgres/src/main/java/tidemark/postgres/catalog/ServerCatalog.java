@@ -8,7 +8,6 @@ import tidemark.core.DifferingZones;
 import tidemark.core.collation.Collation;
 import tidemark.postgres.connect.Link;
 import tidemark.sql.catalog.Definitions.Routine;
-import tidemark.sql.catalog.Reaction;
 
 /**
  * One snapshot of what PostgreSQL's catalog says of a database. Object ids are {@code long}s, and a
@@ -47,7 +46,6 @@ public record ServerCatalog(
     List<Name> routines,
     boolean hasUserCasts,
     Map<String, Routine> sources,
-    Map<String, List<Reaction>> reactions,
     Map<Long, String> plainTypes,
     DifferingZones zones,
     @Nullable Publication publication,
@@ -265,7 +263,6 @@ public record ServerCatalog(
         routines,
         hasUserCasts,
         sources,
-        reactions,
         plainTypes,
         zones,
         publication,

@@ -85,10 +85,7 @@ public final class TakingOut {
           return schema.with(relations);
         });
     return Catalog.mirroring(
-        new Origin(
-            origin.database(),
-            origin.walOffset(),
-            old.with(old.roles(), schemas, old.reactions(), takenOut)),
+        new Origin(origin.database(), origin.walOffset(), old.with(old.roles(), schemas, takenOut)),
         catalog.nextId(),
         catalog.tables());
   }

@@ -87,8 +87,7 @@ class ZoneReaderTest {
       List.of("Europe/Berlin", "America/Recife").forEach(TimeZones::parse);
       Definitions sealed =
           new Definitions(
-              15_0013, Map.of(), Map.of(), Map.of(), false, Map.of(), Map.of(), before, "old run",
-              Map.of());
+              15_0013, Map.of(), Map.of(), Map.of(), false, Map.of(), Map.of(), before, "old run");
 
       DifferingZones first = ServerZones.read(link, "new run", sealed);
 

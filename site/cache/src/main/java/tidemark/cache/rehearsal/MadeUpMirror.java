@@ -56,8 +56,7 @@ final class MadeUpMirror {
             Map.of(),
             Map.of(),
             DifferingZones.NONE,
-            "",
-            Map.of());
+            "");
     return Catalog.mirroring(new Origin("", 0, definitions), own.nextId(), own.tables());
   }
 }

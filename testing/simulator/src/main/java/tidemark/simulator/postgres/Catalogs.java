@@ -22,7 +22,6 @@ import tidemark.postgres.catalog.ServerCatalog.Schema;
 import tidemark.postgres.catalog.StoredQueries;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.KeyForm;
-import tidemark.sql.catalog.Reaction;
 
 /** Gives what one reader of PostgreSQL's catalog would read. */
 final class Catalogs {
@@ -78,7 +77,6 @@ final class Catalogs {
         Routine.CALLABLE.stream().map(routine -> new Name("public", routine.name())).toList(),
         false,
         Routine.CALLABLE.stream().collect(Collectors.toMap(Routine::name, Catalogs::source)),
-        reactions(contents),
         Map.of(
             (long) Answer.INTEGER,
             "int4",
@@ -92,17 +90,6 @@ final class Catalogs {
         contents.namesVersion() + " " + tables.keySet(),
         server.snapshot(),
         StoredQueries.NONE);
-  }
-
-  private static Map<String, List<Reaction>> reactions(Contents contents) {
-    Map<String, List<Reaction>> all = new HashMap<>();
-    all.put(Routine.ECHO.name(), List.of(new Reaction.Body(Routine.ECHO.source())));
-    Reaction echo =
-        new Reaction.Call(Reaction.INSERT | Reaction.UPDATE, List.of(), Routine.ECHO.name());
-    contents.tables().values().stream()
-        .filter(table -> table.trigger != 0)
-        .forEach(table -> all.put(table.name, List.of(echo)));
-    return all;
   }
 
   private static Definitions.Routine source(Routine routine) {
