@@ -9,7 +9,7 @@
  *   <li>{@code protocol} takes a session's messages, and holds each reply until it has its token.
  *   <li>{@code logins} checks a password, and reads how the session starts.
  *   <li>{@code convoy} lets reads share a connection, and {@code verdict} says what a transaction
- *       has done.
+ *       has done. {@code probe} has the queries that show which rows a statement has changed.
  *   <li>{@code lending} decides who gets which connection, and when.
  *   <li>{@code tokens} makes tokens, and {@code catalog} takes the looks that they need.
  *   <li>{@code connection} dials PostgreSQL, with {@code passwords}.

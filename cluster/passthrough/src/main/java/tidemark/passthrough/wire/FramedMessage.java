@@ -96,6 +96,15 @@ public record FramedMessage(char type, byte[] bytes, boolean isFirst, boolean is
         });
   }
 
+  /** This error with a detail, unless that is empty. */
+  public FramedMessage withDetail(String detail) {
+    String field = "D" + fromText(detail.replace('\0', ' '));
+    int fieldBytes = bytes.length - HEADER_BYTES - 1;
+    return detail.isEmpty()
+        ? this
+        : of(type, out -> put(out.raw(bytes, HEADER_BYTES, fieldBytes), field).int8(0));
+  }
+
   public static ByteWriter put(ByteWriter out, String string) {
     return out.raw(string.getBytes(StandardCharsets.ISO_8859_1)).int8(0);
   }

@@ -181,7 +181,7 @@ public final class Abandoned {
                 Termination.run(
                     scheduler,
                     own,
-                    Termination.sqlUnlessCommitting(pid, ageNanos(process)),
+                    Termination.sql(List.of(pid), ageNanos(process)),
                     Reply.of(any -> setInDoubt(process, process.isInDoubt && !any), log),
                     () -> {
                       isTerminating = false;

@@ -10,25 +10,18 @@ public final class Termination {
   private Termination() {}
 
   /**
-   * A process that is younger has only been given the same id. Ending a wait for a standby would
-   * show a commit that no standby has.
+   * A process that is younger has only been given the same id. Ending one that waits for a standby,
+   * or is on its way to that wait, would show a commit that no standby has.
    */
   public static String sql(List<Integer> pids, long ageNanos) {
     return """
       SELECT pid, pg_terminate_backend(pid) FROM pg_stat_get_activity(NULL)
       WHERE pid = ANY (ARRAY%s) AND pg_has_role(usesysid, 'USAGE')
         AND backend_start < now() - interval '%s ms' AND wait_event IS DISTINCT FROM 'SyncRep'
-      """
-        .formatted(pids, ageNanos / Scheduler.MILLIS);
-  }
-
-  /** The same for one that may be on its way to that wait, which only its own role can see. */
-  public static String sqlUnlessCommitting(int pid, long ageNanos) {
-    return sql(List.of(pid), ageNanos)
-        + """
         AND (current_setting('synchronous_standby_names') = ''
           OR wait_event_type IN ('Client', 'Lock') OR wait_event = 'PgSleep')
-        """;
+      """
+        .formatted(pids, ageNanos / Scheduler.MILLIS);
   }
 
   /**

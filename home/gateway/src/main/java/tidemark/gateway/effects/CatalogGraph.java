@@ -11,9 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import tidemark.gateway.effects.Code.Name;
 import tidemark.gateway.effects.Code.Use;
 
@@ -36,9 +34,6 @@ public final class CatalogGraph {
   /** Operators, casts and domains can run their routines in any statement. */
   static final String ANYWHERE = "\0anywhere";
 
-  /** The volatile routines in C of operators and casts, which that leaves out. */
-  static final String COMPILED_ANYWHERE = "\0compiled anywhere";
-
   /** Stands for a relation. A computed name after a dot can call any routine that takes a row. */
   static final String FIELDS = "\0fields";
 
@@ -46,12 +41,6 @@ public final class CatalogGraph {
   static final String VOUCHED = "\0vouched ";
 
   static final int MAX_SETTINGS = 2_000;
-
-  /** Before a parenthesis these call nothing, since no routine can have such a name unquoted. */
-  private static final Set<String> NO_CALLS =
-      Set.of(
-          "all and any array as cast coalesce else exists from greatest in least not nullif on or returning row select then using values when where"
-              .split(" "));
 
   /** What that operator's word rules out. */
   private static final Set<Effect> VOUCHED_AGAINST =
@@ -79,13 +68,6 @@ public final class CatalogGraph {
 
   /** The user's routines that are marked immutable, and can be read. */
   final Set<String> immutables = new HashSet<>();
-
-  /**
-   * The calls in which a site looks for no write, as those of a stable routine. Once the graph is
-   * finished, it has only those that may write all the same.
-   */
-  final Set<String> unsuspectedWriters =
-      new HashSet<>(Set.of(ANYWHERE, COMPILED_ANYWHERE, ON_DEFINITION));
 
   final Set<String> relations = new HashSet<>();
 
@@ -122,14 +104,13 @@ public final class CatalogGraph {
 
   public final Encounters encounters = new Encounters(this);
   final Stamps stamps;
-  Ages ages = new Ages("");
 
   /** A position of the WAL before which the catalog had come to this state; 0 if it is empty. */
   final long position;
 
   /** One that knows nothing. */
   public CatalogGraph() {
-    this(new Stamps("", 0, 0), 0);
+    this(new Stamps("", 0), 0);
   }
 
   CatalogGraph(Stamps stamps, long position) {
@@ -162,10 +143,6 @@ public final class CatalogGraph {
       }
     }
     deferredTriggers.forEach(this::noteFurtherDeferring);
-    boolean readsMayWrite =
-        mayWrite(nodes.keySet().stream().filter(CatalogGraph::isOfRead).toList(), false);
-    unsuspectedWriters.removeIf(
-        name -> !mayWrite(List.of(new Name(Use.CALL, name)), readsMayWrite));
     anywhere = walk(List.of(new Name(Use.CALL, ANYWHERE)));
     // Or else no answer could be kept, and no read could share a transaction.
     hasRoutinesAnywhere = anywhere.has(Effect.RUNS_ROUTINES);
@@ -185,20 +162,6 @@ public final class CatalogGraph {
         || consequences.has(Effect.RUNS_UNREAD_CODE)) {
       node(Use.WRITE, relation).effects.add(Effect.DEFERS_AGAIN);
     }
-  }
-
-  private static boolean isOfRead(Name name) {
-    return name.use() == Use.READ;
-  }
-
-  /**
-   * @param readsMayWrite whether a mere read of some relation may, as by a view
-   */
-  private boolean mayWrite(List<Name> starts, boolean readsMayWrite) {
-    Consequences consequences = walk(starts);
-    return !Set.of().equals(consequences.written())
-        || consequences.has(Effect.RUNS_UNREAD_CODE)
-        || (readsMayWrite && consequences.has(Effect.NAMES_ANY_RELATION));
   }
 
   /** Any other call of such a routine may give it any command. */
@@ -326,72 +289,6 @@ public final class CatalogGraph {
     return consequencesOf(code).has(Effect.WRITES_ANYTHING)
         || !code.calledIds.isEmpty()
         || namesReachedBy(code).stream().anyMatch(name -> name.name().startsWith("pg_temp"));
-  }
-
-  /**
-   * Whether a site's catalog may lack something that some code sets off.
-   *
-   * @param isKnown whether that catalog has all from before a position of the WAL
-   */
-  public boolean hasNewsFor(Code code, LongPredicate isKnown) {
-    return !isKnown.test(position) && !isKnown.test(lastChangeOf(namesReachedBy(code)));
-  }
-
-  /**
-   * Whether some code calls a routine that may write, itself or by a view, where a site cannot see
-   * that: the name has such news behind it, or is written with escapes.
-   */
-  public boolean callsUnseenWriter(Code code, LongPredicate isKnown) {
-    Stream<Name> escaped =
-        code.escapedNames.stream()
-            .flatMap(name -> Stream.of(new Name(Use.CALL, name), new Name(Use.READ, name)));
-    Stream<Name> changed =
-        code.names.stream()
-            .filter(name -> name.use() == Use.CALL || name.use() == Use.GIVE || isOfRead(name))
-            .filter(name -> nodes.containsKey(name) && !isKnown.test(position))
-            .filter(name -> !isKnown.test(lastChangeOf(reachedFrom(List.of(name), _ -> true))));
-    return Stream.concat(escaped, changed)
-        .filter(nodes::containsKey)
-        .anyMatch(name -> mayWrite(List.of(name), /* readsMayWrite= */ false));
-  }
-
-  private long lastChangeOf(Set<Name> names) {
-    return names.stream().mapToLong(name -> ages.of(name.name())).max().orElse(0);
-  }
-
-  /** Whether some code may write where no site looks, as by an operator or a stable routine. */
-  public boolean hidesWritesOf(Code code) {
-    return code.has(Effect.KEEPS_UNREAD_STATE)
-        || code.has(Effect.NAMES_ANY_RELATION)
-        || namesReachedBy(code).stream().anyMatch(this::hidesWrite);
-  }
-
-  private boolean hidesWrite(Name name) {
-    Name call = new Name(Use.CALL, name.name());
-    return switch (name.use()) {
-      case CALL, GIVE -> unsuspectedWriters.contains(name.name());
-      case FIELD -> nodes.containsKey(call) && mayWrite(List.of(call), /* readsMayWrite= */ true);
-      default -> false;
-    };
-  }
-
-  /** Whether a compiled operator or cast may write, which no {@link Consequences} show. */
-  public boolean hidesWritesAnywhere() {
-    return unsuspectedWriters.contains(COMPILED_ANYWHERE);
-  }
-
-  /** Whether some code may have called a routine that neither graph has as it was then. */
-  public boolean mayMissCallsOf(Code code, CatalogGraph earlier) {
-    return stamps.hiddenRoutines != earlier.stamps.hiddenRoutines
-        && (code.has(Effect.USES_RARE_OPERATOR)
-            || hasRoutinesAnywhere
-            || callsOf(code).anyMatch(name -> !name.equals(ANYWHERE) && !NO_CALLS.contains(name)));
-  }
-
-  private Stream<String> callsOf(Code code) {
-    return namesReachedBy(code).stream()
-        .filter(name -> name.use() == Use.CALL || name.use() == Use.GIVE)
-        .map(Name::name);
   }
 
   Set<Name> namesReachedBy(Code code) {

@@ -59,9 +59,6 @@ public final class Code {
   final Set<Name> names = new HashSet<>();
   final Set<Long> calledIds = new HashSet<>();
 
-  /** What its names with Unicode escapes spell. Among the others, each stands as any name. */
-  final Set<String> escapedNames = new HashSet<>();
-
   /** The custom settings that it sets beyond its transaction. */
   final Set<String> settings = new HashSet<>();
 
@@ -161,7 +158,6 @@ public final class Code {
     }
     names.addAll(other.names);
     calledIds.addAll(other.calledIds);
-    escapedNames.addAll(other.escapedNames);
     settings.addAll(other.settings);
     localSettings.addAll(other.localSettings);
     readSettings.addAll(other.readSettings);
@@ -176,7 +172,6 @@ public final class Code {
   private int size() {
     return names.size()
         + calledIds.size()
-        + escapedNames.size()
         + settings.size()
         + localSettings.size()
         + readSettings.size()

@@ -168,13 +168,8 @@ final class GraphReader {
       WHERE lanname NOT IN ('c', 'internal') OR provolatile = 'v' AND (lanname = 'internal' OR name <> 'anywhere')
       UNION ALL SELECT 'anywhere', conbin::text FROM pg_constraint WHERE contypid >= 16384 AND conbin IS NOT NULL
       UNION ALL SELECT 'anywhere', typdefaultbin::text FROM pg_type WHERE oid >= 16384 AND typdefaultbin IS NOT NULL
-      UNION ALL SELECT 'compiled', ':funcid ' || oid FROM pg_proc WHERE provolatile = 'v' AND probin IS NOT NULL AND oid IN (
-        SELECT oprcode::oid FROM pg_operator WHERE oid >= 16384 UNION SELECT castfunc FROM pg_cast WHERE oid >= 16384)
       UNION ALL SELECT evtevent, ':funcid ' || evtfoid FROM pg_event_trigger WHERE evtenabled <> 'D'
       """;
-
-  /** A site takes a routine of such a name to do nothing but make a key. */
-  private static final Pattern KEY_MAKERS = Pattern.compile("nextval|gen_random_uuid|uuid.*");
 
   /** A null makes a reset of {@code set_config}. */
   private static final Pattern RESETS_NAME =
@@ -281,12 +276,6 @@ final class GraphReader {
       code.effects.add(Effect.RUNS_ROUTINES);
     }
     graph.mayResetName |= RESETS_NAME.matcher(row.getString(5)).find();
-    if (!volatility.equals("v")
-        || language.isEmpty()
-        || row.getBoolean(10)
-        || KEY_MAKERS.matcher(name).matches()) {
-      graph.unsuspectedWriters.add(name);
-    }
     if (volatility.equals("i") && !language.equals("c")) {
       graph.immutables.add(name);
     }
@@ -429,7 +418,6 @@ final class GraphReader {
     String name =
         switch (owner) {
           case "anywhere" -> CatalogGraph.ANYWHERE;
-          case "compiled" -> CatalogGraph.COMPILED_ANYWHERE;
           case "login" -> CatalogGraph.ON_LOGIN;
           default ->
               owner.matches("\\d+")

@@ -249,13 +249,9 @@ public final class Lookout implements AutoCloseable {
     if (newHash.equals(hash)) {
       open.execute("COMMIT");
     } else {
-      Ages ages = graph.ages;
       graph =
           GraphReader.read(
-              open,
-              new CatalogGraph(new Stamps(ground, routineStirs, hiddenRoutines), hashes.position),
-              stateless);
-      graph.ages = ages.next(server, graph.stamps.ofCode(), hashes.position);
+              open, new CatalogGraph(new Stamps(ground, routineStirs), hashes.position), stateless);
       hash = newHash;
       isRecountDue |= !mayRoutinesDiffer;
     }

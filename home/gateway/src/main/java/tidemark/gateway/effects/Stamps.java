@@ -28,11 +28,7 @@ final class Stamps {
   /** Counts the times that any routine may have changed, even a temporary one. */
   final long routineStirs;
 
-  /** Counts the times that a lasting one may have been altered or dropped. */
-  final long hiddenRoutines;
-
-  Stamps(String ground, long routineStirs, long hiddenRoutines) {
-    this.hiddenRoutines = hiddenRoutines;
+  Stamps(String ground, long routineStirs) {
     this.routineStirs = routineStirs;
     this.ground = ground;
   }
@@ -43,13 +39,6 @@ final class Stamps {
 
   void addToRoutine(String name, long hash) {
     routines.merge(name, hash, Long::sum);
-  }
-
-  /** Of the relations and routines, without their columns. */
-  Map<String, Long> ofCode() {
-    Map<String, Long> all = new HashMap<>(relations);
-    routines.forEach((name, hash) -> all.merge(name, hash, Long::sum));
-    return all;
   }
 
   /** The hashes are in the order of the columns' numbers, with those of dropped ones. */

@@ -85,7 +85,6 @@ final class TextScan {
     // Only a backslash can make the lexer lose track of the quotes.
     Consumer<SqlException> onMalformed = _ -> giveUpIf(text.indexOf('\\') >= 0);
     Lexemes written = Lexemes.of(isReadable ? text : "", onMalformed);
-    code.escapedNames.addAll(EscapedNames.in(written));
     tokens = new Lexemes(written.all().stream().map(TextScan::withoutUnicodeEscapes).toList());
   }
 

@@ -2,6 +2,7 @@ package tidemark.gateway.lending;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -112,8 +113,8 @@ final class Seconding {
                 Termination.run(
                     pool.scheduler,
                     own,
-                    Termination.sqlUnlessCommitting(
-                        entry.pid(), pool.scheduler.nowNanos() - doubt.sinceNanos),
+                    Termination.sql(
+                        List.of(entry.pid()), pool.scheduler.nowNanos() - doubt.sinceNanos),
                     Reply.of(any -> doubt.isSettled = any, this::complain),
                     () -> endNext(lingering)),
             error -> {

@@ -88,12 +88,16 @@ final class Clearances {
     return insert(sql, NameResets.in(sql, applicationName).insertions());
   }
 
-  /** The second part of a Query that has been cut in two, once the first has run. */
-  FramedMessage inRest(String whole, int offset) {
-    endGroup();
-    boolean isUtf8 = "UTF8".equals(connection.reported.get("client_encoding"));
-    charactersCut = isUtf8 ? characters(whole.substring(0, offset)) : offset;
-    return inQuery(FramedMessage.query(whole.substring(offset)));
+  /** A piece of the Query is being sent, which this text has come before. */
+  void onCut(String earlier) {
+    charactersCut = lengthOf(earlier);
+  }
+
+  /** In the characters by which PostgreSQL gives the position of an error. */
+  int lengthOf(String sql) {
+    return "UTF8".equals(connection.reported.get("client_encoding"))
+        ? characters(sql)
+        : sql.length();
   }
 
   /** A Parse holds one statement, so only what goes into a block can go into its text. */
@@ -184,7 +188,7 @@ final class Clearances {
   }
 
   private FramedMessage withOwnPosition(FramedMessage error) {
-    int position = Integer.parseInt(error.field('P'));
+    int position = Integer.parseInt(error.field('P')) + charactersCut;
     for (Insertion insertion : inserted) {
       int before = characters(asked.substring(0, insertion.offset()));
       position -= Math.clamp(position - 1L - before, 0, characters(insertion.text()));
@@ -194,7 +198,7 @@ final class Clearances {
     for (String field = FramedMessage.string(body);
         !field.isEmpty();
         field = FramedMessage.string(body)) {
-      fields.add(field.charAt(0) == 'P' ? "P" + (position + charactersCut) : field);
+      fields.add(field.charAt(0) == 'P' ? "P" + position : field);
     }
     return FramedMessage.of(
         'E',

@@ -12,6 +12,8 @@ final class Errands {
     CANCEL_REQUEST,
     /** It waits for the site to have heard one. */
     OBJECTION,
+    /** It waits for the site to say which rows a write must not have changed. */
+    RECHECK,
     /** It is finding out what a transaction has done, or has done so far. */
     VERDICT
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
@@ -12,6 +13,8 @@ import tidemark.core.SqlException;
 import tidemark.gateway.connection.ServerConnection;
 import tidemark.gateway.effects.Code;
 import tidemark.gateway.effects.Effect;
+import tidemark.gateway.effects.Lookout;
+import tidemark.gateway.effects.Statement;
 import tidemark.gateway.lending.Pool;
 import tidemark.gateway.session.Restoration;
 import tidemark.gateway.session.SessionState;
@@ -27,9 +30,13 @@ import tidemark.passthrough.wire.Note;
  * a Query. Only its answer shows whether a transaction has ended, and so whether a query of ours
  * may follow without the session noticing. That wait is a round trip inside the home site.
  *
- * <p>Its state is that of the {@link Group} at hand, of its {@link Errands}, of a {@link Hurry}, of
- * the {@link Transaction} and of a {@link Copy}. Each of those gives its moves. Whatever has to be
- * proved before a commit is left to {@link Proving}.
+ * <p>A write goes through four states: it runs, the {@link Probe} asks what it has changed, its
+ * commit is held until all has been answered and {@link Proving} is content, and then it commits.
+ * An extended query has its commit as a message of its own already, and a {@link HeldQuery} gives a
+ * simple one the same.
+ *
+ * <p>Its other state is that of the {@link Group} at hand, of its {@link Errands}, of a {@link
+ * Hurry}, of the {@link Transaction} and of a {@link Copy}. Each of those gives its moves.
  */
 final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** That there is no row is as much of a finding as a row. */
@@ -43,6 +50,10 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private static final Set<String> OF_LOG = Set.of("LOG", "DEBUG");
 
   private static final int MAX_HELD = 16;
+
+  /** In these, the second byte of a character can look like a backslash. */
+  private static final Pattern HIDES_BACKSLASH =
+      Pattern.compile("SJIS|SHIFT_JIS_2004|BIG5|GBK|UHC|GB18030|JOHAB");
 
   private static final Note LOST_STATE =
       new Note.Ended(
@@ -71,27 +82,40 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     void onSettled(boolean usedSequences);
 
     void lose();
+
+    /** The first few messages that have come and have yet to be taken. */
+    List<FramedMessage> ahead();
   }
 
   /**
    * @param onAnswer null if the client sent it; otherwise it takes the answer in the client's place
    * @param onDone run if a Parse or a Close succeeds
+   * @param takes sees each reply first, and gives whether the client is not to get it
+   * @param holdsTag whether its completion waits for whatever the client sends next
    */
-  private record Sent(@Nullable Consumer<FramedMessage> onAnswer, Runnable onDone) {
+  private record Sent(
+      @Nullable Consumer<FramedMessage> onAnswer,
+      Runnable onDone,
+      Predicate<FramedMessage> takes,
+      boolean holdsTag) {
     static final Sent CLIENTS = new Sent(null, () -> {});
+    static final Sent HELD = new Sent(null, () -> {}, _ -> false, true);
+
+    Sent(@Nullable Consumer<FramedMessage> onAnswer, Runnable onDone) {
+      this(onAnswer, onDone, _ -> false, false);
+    }
   }
 
   private final Pool pool;
   private final ServerConnection connection;
   private final SessionState state;
   private final String site;
-  private final Owner owner;
+  final Owner owner;
   private final Preparations preparations;
   private final Clearances clearances;
-  final CommitHold commitHold = new CommitHold();
+  final Course course = new Course();
   private final Cancel cancel;
   private final Vigil vigil;
-  private final Epilogue epilogue;
   private final Awaited<Sent> awaited = new Awaited<>(_ -> {});
 
   /** Whether nothing more is sent until all has been answered. */
@@ -100,15 +124,19 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** Whether a Flush of the client's has followed all the requests. */
   private boolean isFlushed;
 
-  private final Errands errands = new Errands();
+  final Errands errands = new Errands();
   private final Hurry hurry;
   final Proving proving;
+  final Probe probe;
   Transaction transaction;
   Group group = new Group();
   private Copy copy = Copy.NONE;
 
+  /** The group's Query or FunctionCall, unless that has gone to PostgreSQL as it is. */
+  private @Nullable HeldQuery heldQuery;
+
   /** As of the last ReadyForQuery. */
-  char status = 'I';
+  private char status = 'I';
 
   /** Whether the rest of a long message is skipped, as its start was. */
   private boolean dropsPieces;
@@ -136,9 +164,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     clearances = new Clearances(connection, this, state.applicationName);
     cancel = new Cancel(pool.scheduler, this::requestCancel);
     vigil = new Vigil(pool.scheduler, pool.stopped.watch(connection));
-    epilogue = new Epilogue(connection, this::onReply, this::dropCompletion);
     transaction = new Transaction(pool, connection, state);
-    proving = new Proving(pool, connection, owner, this, clearances, errands, awaited);
+    proving = new Proving(pool, connection, this, clearances);
+    probe = new Probe(pool, connection, site, this);
     connection.handOver(this);
   }
 
@@ -147,7 +175,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   boolean isBusy() {
-    return !awaited.isEmpty() || !errands.isEmpty();
+    return !awaited.isEmpty() || !errands.isEmpty() || probe.isUnderWay() || heldQuery != null;
   }
 
   boolean isRunning() {
@@ -166,10 +194,8 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   /** Whether rows may stay locked for want of a commit that the client has no part in. */
   private boolean holdsCommit() {
-    return group.holdsWrite
-        || (status == 'I'
-            && group.portals() == Group.Portals.CLIENTS
-            && transaction.mayHaveWritten());
+    return (heldQuery != null || (status == 'I' && group.portals() == Group.Portals.CLIENTS))
+        && transaction.mayHaveWritten();
   }
 
   /** Whether PostgreSQL has all that it needs to answer. */
@@ -186,13 +212,32 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   /** Whether PostgreSQL has answered a whole group, and home is finding out what came of it. */
   boolean isConcluding() {
-    // A doubt waits behind the rows, and the end of the transaction waits for that.
-    return group.hasEnded() && awaited.isEmpty() && !hasObjected();
+    // The site's answer may wait behind the rows, and the end of the transaction waits for that.
+    return group.hasEnded() && awaited.isEmpty() && !awaitsSite();
   }
 
-  /** Whether it waits for a {@link Note.Heard}, which {@link Proving} takes out of turn. */
-  boolean hasObjected() {
-    return errands.has(Errands.Kind.OBJECTION);
+  /** Whether it waits for a {@link Note.Heard} or a {@link Note.Recheck}, which overtake. */
+  boolean awaitsSite() {
+    return errands.has(Errands.Kind.OBJECTION) || errands.has(Errands.Kind.RECHECK);
+  }
+
+  /** Gives whether the note is the one that it waits for. */
+  boolean takeOutOfTurn(Note note) {
+    if (note instanceof Note.Heard && errands.has(Errands.Kind.OBJECTION)) {
+      proving.onHeard();
+    } else if (note instanceof Note.Recheck recheck && errands.has(Errands.Kind.RECHECK)) {
+      probe.onRecheck(recheck);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /** Takes the next step of its own, and gives whether there was one. */
+  boolean advance() {
+    return awaited.isEmpty()
+        && errands.isEmpty()
+        && (probe.advance() || (heldQuery != null && heldQuery.advance()));
   }
 
   /** Gives false if the message has to wait. */
@@ -205,7 +250,6 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
         cancel.onSending();
         transaction.transcript().add(message);
         connection.send(message);
-        keepFromIdling(message);
       }
       return true;
     }
@@ -214,7 +258,11 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       takeCopyData(message);
       return true;
     }
-    if (drains || group.hasEnded() || !errands.isEmpty() || clearsFirst(message)) {
+    if (drains
+        || group.hasEnded()
+        || !errands.isEmpty()
+        || probe.isUnderWay()
+        || clearsFirst(message)) {
       return false;
     }
     cancel.onSending();
@@ -235,6 +283,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
         return offerQuery(message);
       }
       case 'H' -> {
+        releaseCompletion();
         connection.send(message);
         isFlushed = true;
       }
@@ -269,8 +318,8 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     } else if (isCopyData(message)) {
       copy = Copy.NONE;
       connection.send(message);
-      if (!group.hasEnded()) {
-        connection.send(FramedMessage.FLUSH);
+      if (!group.hasEnded() || (heldQuery != null && heldQuery.isExtended())) {
+        drain();
       }
     } else if (message.type() != 'H' && !isProve(message)) {
       throw ByteReader.malformed();
@@ -288,35 +337,131 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       drain();
       return false;
     }
-    if (!awaited.skips()) {
-      if (proving.holdsBack(message)) {
-        return false;
-      }
-      proving.maybeHoldOwnCommit(message);
-      proving.presumed.onRun();
-      connection.statements.remove("");
-      transaction.noteRun();
-      transaction.transcript().add(message);
-      if (endsForLostState()) {
-        return false;
-      }
-      preparations.hideShared(transaction.transcript(), true);
-      endGroup(
-          clearances.inQuery(
-              pool.lastValues.answerInPlace(
-                  proving.withoutCommit(message),
-                  connection,
-                  state.session,
-                  transaction.transcript()::namedConsequences)));
-      keepFromIdling(message);
-    } else {
+    if (awaited.skips()) {
       proving.presumed.dropNext();
+      probe.drop();
       dropsPieces = true;
       if (failedUnasked) {
         endGroup(FramedMessage.SYNC);
       }
+      return true;
+    }
+    boolean wantsHold = wantsHold(message);
+    Script script = wantsHold ? scriptOf(message) : null;
+    if (proving.objectsToLoneQuery(script != null)) {
+      return false;
+    }
+    if (!wantsHold) {
+      probe.drop();
+    } else if (script == null
+        && (!probe.isReady(Probe.Approach.APART) || probe.holdsBackUnheld())) {
+      return false;
+    }
+    proving.presumed.onRun();
+    connection.statements.remove("");
+    transaction.noteRun();
+    transaction.transcript().add(message);
+    if (endsForLostState()) {
+      return false;
+    }
+    preparations.hideShared(transaction.transcript(), true);
+    FramedMessage request =
+        clearances.inQuery(
+            pool.lastValues.answerInPlace(
+                message, connection, state.session, transaction.transcript()::namedConsequences));
+    if (script != null && !request.equals(message)) {
+      script = Script.of(FramedMessage.string(request.body()));
+    }
+    if (script == null || !mustHold(script)) {
+      probe.drop();
+      endGroup(request);
+    } else {
+      group.end();
+      copy = Copy.NONE;
+      heldQuery = new HeldQuery(connection, this, clearances, request, script);
     }
     return true;
+  }
+
+  /** Whether a Query or a FunctionCall may have something to be probed or to be held. */
+  private boolean wantsHold(FramedMessage request) {
+    return !request.isLast()
+        || probe.expectsTables()
+        || probe.owesTriggers()
+        || proving.presumesLoneQuery()
+        || transaction.transcript().mayWrite(request);
+  }
+
+  /** Null if there is no telling where its statements or its transactions end. */
+  private @Nullable Script scriptOf(FramedMessage request) {
+    // PostgreSQL's versions differ on whether it commits what has been executed before it.
+    if (!request.isLast() || (group.portals() == Group.Portals.CLIENTS && !course.isInBlock())) {
+      return null;
+    }
+    if (request.type() == 'F') {
+      return Script.of("SELECT");
+    }
+    String sql = FramedMessage.string(request.body());
+    if (Statement.readsAlikeAlways(sql)) {
+      return Script.of(sql);
+    }
+    boolean isReadAlike =
+        sql.indexOf('\\') < 0
+            || ("on".equals(connection.reported.get("standard_conforming_strings"))
+                && !HIDES_BACKSLASH
+                    .matcher(connection.reported.getOrDefault("client_encoding", ""))
+                    .matches());
+    Script script = isReadAlike ? Script.of(sql) : null;
+    // PostgreSQL reads all of a text under the settings with which it began.
+    return script == null
+            || (!Script.arePlainAfterFirst(script.pieces())
+                && transaction.transcript().consequencesOf(sql).has(Effect.CHANGES_SYNTAX))
+        ? null
+        : script;
+  }
+
+  private boolean mustHold(Script script) {
+    List<Script.Piece> pieces = script.pieces();
+    if (pieces.isEmpty()) {
+      return false;
+    }
+    Script.Piece first = pieces.getFirst();
+    boolean commits = pieces.size() > 1 || !first.leavesBlock(course.isInBlock());
+    return probe.isExpecting()
+        || (probe.owesTriggers() && pieces.stream().anyMatch(piece -> piece.first().commits()))
+        || (commits && pieces.stream().anyMatch(Script.Piece::mayWrite));
+  }
+
+  /** Says what a statement that is next lets the probe run before it. */
+  Probe.Approach approachTo(Verb verb) {
+    boolean isAtEase =
+        switch (course.standing()) {
+          case NONE, BOUND -> verb == Verb.WRITE || verb == Verb.COPY;
+          // One that has to run alone ends its transaction, so another may follow it.
+          case IMPLICIT -> verb.mayChangeRows();
+          case BLOCK -> verb.mayWrite();
+          case FAILED_BLOCK -> false;
+        };
+    return isAtEase ? Probe.Approach.IN_PLACE : Probe.Approach.APART;
+  }
+
+  /**
+   * Whether only the end of the group follows the statement at hand, in a block of the client's.
+   */
+  boolean endsGroupInBlock() {
+    if (heldQuery != null) {
+      return heldQuery.endsInBlock();
+    }
+    FramedMessage next =
+        owner.ahead().stream()
+            .filter(it -> !(isProve(it) || noteIn(it) instanceof Note.AskSoFar))
+            .findFirst()
+            .orElse(null);
+    return course.isInBlock() && next != null && next.type() == 'S';
+  }
+
+  static @Nullable Note noteIn(FramedMessage message) {
+    return message.type() == Note.TYPE ? Note.read(message) : null;
   }
 
   /** Whether the message that was last added has to wait, or the session has ended for it. */
@@ -334,13 +479,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   private boolean offerExtended(FramedMessage message) {
-    if (commitHold.commits(message)
-        && awaited.anyMatch(request -> request.type() == 'E')
-        && transaction.mayHaveWritten()) {
-      if (message.type() == 'S') {
-        group.awaitProof();
-      }
-      drain();
+    if (holdsBack(message)) {
       return false;
     }
     if (message.type() == 'S') {
@@ -359,7 +498,14 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       proving.presumed.onRun();
     }
     clearances.before(message);
-    preparations.send(message);
+    if (message.type() == 'E') {
+      execute(message);
+    } else {
+      preparations.send(message);
+    }
+    if (message.type() == 'B') {
+      course.onBind(message);
+    }
     clearances.after(message);
     // Planning can call routines too.
     if (message.type() == 'B' || message.type() == 'E') {
@@ -376,11 +522,84 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     return true;
   }
 
-  /** The query itself may set the timeout. */
-  private void keepFromIdling(FramedMessage query) {
-    if ((group.isInOurBlock() || group.holdsWrite || proving.holdsCommitForProof())
-        && query.isLast()) {
-      epilogue.send();
+  /** Whether a message of an extended query has to wait for a probe, or is a commit that has to. */
+  private boolean holdsBack(FramedMessage message) {
+    if (awaited.skips()) {
+      return false;
+    }
+    char type = message.type();
+    if (type == 'S' ? !course.isInBlock() : type == 'E' && course.verbOf(message).commits()) {
+      return holdsBackCommit(message);
+    }
+    if ((type != 'B' && type != 'E') || Group.isOurs(FramedMessage.string(message.body()))) {
+      return false;
+    }
+    Verb verb = course.verbOf(message);
+    if (type == 'E') {
+      return !probe.isReady(approachTo(verb))
+          || (verb == Verb.PROCEDURE && !course.isInBlock() && probe.weighsProcedure());
+    }
+    // No transaction of ours could come between the Bind and the Execute.
+    Note.Suspects ahead =
+        course.standing() == Course.Standing.NONE && approachTo(verb) == Probe.Approach.APART
+            ? suspectsAhead()
+            : null;
+    return ahead != null && probe.measuresAhead(ahead);
+  }
+
+  private Note.@Nullable Suspects suspectsAhead() {
+    for (FramedMessage message : owner.ahead()) {
+      if (noteIn(message) instanceof Note.Suspects suspects) {
+        return suspects;
+      } else if ("EQFS".indexOf(message.type()) >= 0) {
+        break;
+      }
+    }
+    return null;
+  }
+
+  private boolean holdsBackCommit(FramedMessage commit) {
+    boolean awaitsWrite =
+        awaited.anyMatch(request -> request.type() == 'E') && transaction.mayHaveWritten();
+    if (commit.type() == 'S' && (awaitsWrite || probe.owesTriggers())) {
+      group.holdSync();
+    }
+    if (awaitsWrite || probe.owesTriggers()) {
+      if (!isDrained()) {
+        return true;
+      }
+      if (commit.type() != 'S') {
+        releaseCompletion();
+      }
+    }
+    if (probe.holdsBackCommit()) {
+      return true;
+    }
+    group.rollsBackFailure = false;
+    return false;
+  }
+
+  private void execute(FramedMessage execute) {
+    Verb verb = course.verbOf(execute);
+    if (Group.isOurs(FramedMessage.string(execute.body()))) {
+      send(execute, Sent.CLIENTS);
+      return;
+    }
+    // The end of a COPY's data is flushed, though the client has not asked for that.
+    boolean holdsTag = verb == Verb.COPY || probe.willProbe(verb.mayChangeRows());
+    send(execute, holdsTag ? Sent.HELD : Sent.CLIENTS);
+    onRun(verb);
+    probe.onSent(verb.mayChangeRows(), verb != Verb.COPY);
+    if (verb == Verb.COPY) {
+      copy = Copy.FORESEEN;
+    }
+  }
+
+  /** A statement of the client's has been sent. */
+  void onRun(Verb verb) {
+    course.onRun(verb);
+    if (verb.endsTransaction()) {
+      probe.onTransactionEnd();
     }
   }
 
@@ -399,6 +618,42 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     }
   }
 
+  /** Gives whether all has been answered, and has it answered otherwise. */
+  boolean isDrained() {
+    drain();
+    return awaited.isEmpty();
+  }
+
+  /** Whether the statement at hand has failed, or something of ours beside it. */
+  boolean hasFailed() {
+    return awaited.skips() || (heldQuery != null && heldQuery.hasFailed());
+  }
+
+  /** Sends a message that the site does not know of. The client gets the replies that are left. */
+  void sendOwn(FramedMessage message, Predicate<FramedMessage> takes) {
+    cancel.onSending();
+    awaited.add(message.type(), new Sent(null, () -> {}, takes, false));
+    isFlushed = false;
+    drains |= Awaited.endsGroup(message.type());
+    connection.send(message);
+  }
+
+  /** Nothing is sent meanwhile. It gives null unless the look was of the connection's server. */
+  void look(Consumer<Lookout.@Nullable Look> then) {
+    errands.begin(Errands.Kind.LOOK);
+    pool.watchOf(connection)
+        .look(
+            look -> {
+              if (connection.isOpen()) {
+                boolean isOfServer =
+                    look != null && look.server().equals(connection.residue().server);
+                then.accept(isOfServer ? look : null);
+                errands.end(Errands.Kind.LOOK);
+                owner.proceed();
+              }
+            });
+  }
+
   @Override
   public boolean skips() {
     return awaited.skips();
@@ -415,9 +670,12 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   private void send(FramedMessage message, Sent sent) {
-    proving.hasLookedSinceRun &= "EQF".indexOf(message.type()) < 0;
     if (message.type() == 'E') {
-      group.onExecute(FramedMessage.string(message.body()));
+      String portal = FramedMessage.string(message.body());
+      group.onExecute(portal);
+      if (Group.isOurs(portal) && course.isAtStart()) {
+        course.onRun(Verb.INERT);
+      }
     }
     awaited.add(message.type(), sent);
     isFlushed = false;
@@ -427,7 +685,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private boolean heed(Note note) {
     switch (note) {
       case Note.Prepare prepare -> {
-        commitHold.onPrepare(prepare);
+        course.onPrepare(prepare);
         preparations.prepare(clearances.in(prepare), transaction.transcript());
       }
       case Note.Forget forget -> {
@@ -444,8 +702,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       case Note.Replay replay -> replay(replay);
       case Note.Guard guard -> proving.guard(guard);
       case Note.Presume presume -> proving.weigh(presume);
-      case Note.Prove ask -> {
-        return proving.offerProof(ask);
+      case Note.Suspects suspects -> probe.expect(suspects);
+      case Note.Prove _ -> {
+        return proving.offerProof();
       }
       default -> throw ByteReader.malformed();
     }
@@ -453,7 +712,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   /** Nothing else is sent meanwhile. */
-  void query(String sql, Consumer<ServerConnection.Outcome> then) {
+  private void query(String sql, Consumer<ServerConnection.Outcome> then) {
     errands.begin(Errands.Kind.QUERY);
     connection.query(
         sql,
@@ -476,8 +735,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     query(
         restore == null ? sql : restore + ";" + sql,
         outcome -> {
-          status = outcome.status();
-          commitHold.onStatus(status);
+          onStatus(outcome.status());
           if (replay.status() != Note.Replay.ANY && outcome.status() != replay.status()) {
             owner.lose();
           }
@@ -490,7 +748,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
    * @param hasMore whether something of the session's has come and has yet to be taken
    */
   void cancel(boolean hasMore) {
-    if (!awaited.isEmpty() || (hasMore && !group.hasEnded() && !awaited.skips())) {
+    boolean hasMoreToRun =
+        heldQuery == null ? hasMore && !group.hasEnded() : heldQuery.hasMoreToRun();
+    if (!awaited.isEmpty() || (hasMoreToRun && !awaited.skips())) {
       cancel.begin();
     }
   }
@@ -502,14 +762,14 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   /** It has taken all that has come. A cancel must not outlast that, to hit what comes later. */
   void onCaughtUp() {
-    if (awaited.isEmpty()) {
+    if (awaited.isEmpty() && heldQuery == null) {
       cancel.end();
     }
   }
 
   private void requestCancel() {
     if (awaited.isEmpty()
-        || (group.isClosing() && !group.holdsWrite)
+        || (group.isClosing() && heldQuery == null)
         || errands.has(Errands.Kind.CANCEL_REQUEST)
         || !connection.isOpen()) {
       return;
@@ -524,6 +784,16 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
         });
   }
 
+  /** Gives whether the next piece of a held Query must not run. */
+  boolean stumblesIfCancelled() {
+    boolean isCancelled = cancel.stops(FramedMessage.EXECUTE);
+    if (isCancelled) {
+      stumbleBefore(FramedMessage.EXECUTE);
+      drain();
+    }
+    return isCancelled;
+  }
+
   private void stumbleBefore(FramedMessage message) {
     cancel.end();
     if (message.type() == 'E') {
@@ -536,24 +806,40 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   @Override
   public void onMessage(FramedMessage message) {
     if (message.isFirst()) {
-      epilogue.onMessage(message);
+      onReply(message);
     } else {
       owner.tell(message);
     }
   }
 
-  private void dropCompletion() {
-    held.removeIf(reply -> reply.type() == 'C');
+  void dropCompletion() {
+    held.removeIf(reply -> "CsV".indexOf(reply.type()) >= 0);
   }
 
   private void onReply(FramedMessage message) {
     char type = message.type();
+    if (type == 'E' && awaited.isEmpty()) {
+      // A timeout that ran out as a statement ended is raised at the Flush behind it.
+      awaited.add('H', Sent.CLIENTS);
+      if (heldQuery != null) {
+        dropCompletion();
+      }
+    }
     Awaited.Request<Sent> request = awaited.onReply(type);
+    drains &= !awaited.isEmpty();
     Sent sent = request == null ? Sent.CLIENTS : request.remark();
     if (type == '1' || type == '3') {
       sent.onDone.run();
     }
-    if (proving.intercepts(message)) {
+    if (type == 'Z') {
+      onStatus(message.status());
+    }
+    if (sent.takes.test(message)) {
+      return;
+    }
+    if (type == 'Z' && status == 'E' && group.rollsBackFailure) {
+      group.close();
+      sendUnseen(FramedMessage.query("ROLLBACK"), _ -> {});
       return;
     }
     if (type == 'Z' && request != null && request.type() != 'S' && mayBeLeftOpen(message)) {
@@ -576,7 +862,11 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     } else if (!clearances.isOurs(message)) {
       pass(clearances.restore(message), sent);
     }
-    drains &= !awaited.isEmpty();
+  }
+
+  private void onStatus(char reported) {
+    status = reported;
+    course.onStatus(reported);
   }
 
   /**
@@ -601,8 +891,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     }
     if (message.type() == 'S') {
       transaction.transcript().code.add(Code.of(Effect.CHANGES_SETTINGS));
-      if (group.holdsWrite) {
-        commitHold.onReport(message);
+      if (heldQuery != null && heldQuery.keeps(message)) {
         return;
       }
       if (!held.isEmpty()) {
@@ -610,10 +899,11 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
         return;
       }
     }
-    if (message.type() == 'N' && group.holdsWrite && passesBesideCompletion(message)) {
+    if (message.type() == 'N' && heldQuery != null && passesBesideCompletion(message)) {
       return;
     }
     releaseCompletion();
+    boolean isHeld = group.holdsCompletion() || sent.holdsTag;
     switch (message.type()) {
       case 'C' -> {
         String tag = FramedMessage.string(message.body());
@@ -622,14 +912,20 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
           transaction.transcript().wasUndone = true;
         }
         transaction.transcript().onCompleted(tag);
+        probe.onCompleted(tag);
         boolean isTelling = TELLS_OF_OTHERS.matcher(tag).lookingAt();
-        if (FINDS_NONE.contains(tag)
-            || (isTelling && (!group.holdsCompletion() || transaction.mayCollide()))) {
+        if (FINDS_NONE.contains(tag) || (isTelling && (!isHeld || transaction.mayCollide()))) {
           owner.expectRows();
         } else {
           group.owesToken |= isTelling;
         }
-        if (group.holdsCompletion()) {
+        if (isHeld) {
+          held.add(message);
+          return;
+        }
+      }
+      case 's' -> {
+        if (sent.holdsTag) {
           held.add(message);
           return;
         }
@@ -638,12 +934,16 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
         if (transaction.mayCollide()) {
           owner.expectRows();
         }
+        if (heldQuery != null && message.isLast()) {
+          held.add(message);
+          return;
+        }
       }
       case 'G' -> copy = Copy.TAKING_DATA;
       case 'E' -> {
         copy = copy == Copy.TAKING_DATA ? Copy.NONE : copy;
         transaction.transcript().wasUndone = true;
-        failedUnasked = sent.onAnswer != null;
+        failedUnasked = sent.onAnswer != null || probe.isRefusingUnheld();
         cancel.end();
         if (Cancel.isStumble(message)) {
           owner.tell(FramedMessage.error("ERROR", cancel.takeReason()));
@@ -652,7 +952,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
         owner.tell(
             hurry.hasCaused(message)
                 ? FramedMessage.error("ERROR", Pool.notSent(Pool.LOCKED_OUT))
-                : preparations.translate(message));
+                : preparations.translate(probe.translate(message)));
         return;
       }
       default -> {}
@@ -676,13 +976,18 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   void releaseCompletion() {
+    if (group.owesToken && !group.holdsCompletion()) {
+      group.owesToken = false;
+      owner.expectRows();
+    }
     held.forEach(owner::tell);
     held.clear();
   }
 
   private void onReady(FramedMessage ready) {
-    status = ready.status();
-    held.addAll(commitHold.takeReports());
+    if (heldQuery != null) {
+      held.addAll(heldQuery.reports());
+    }
     pool.shedding.onProgress(connection);
     hurry.onReady(status, connection.residue());
     if (ready.status() != 'I') {
@@ -705,7 +1010,6 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
       releaseCompletion();
       if (soFar != null && pool.watchOf(connection).blindSpots() == transaction.blindSpotsAtStart) {
-        proving.hasLookedSinceRun = true;
         owner.tell(soFar.message());
         group.owesToken = false;
         pool.seals.askFor(site);
@@ -757,6 +1061,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     finishGroup(FramedMessage.of('Z', out -> out.int8('I')));
     transaction = new Transaction(pool, connection, state);
     proving.presumed.forgetRuns();
+    probe.onTransactionEnd();
     cancel.setRefusal(null);
     owner.onSettled(usedSequences);
     owner.proceed();
@@ -774,8 +1079,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       transaction.transcript().endGroup();
     }
     cancel.end();
-    proving.onGroupEnd();
-    commitHold.onGroupEnd(ready.status());
+    probe.onGroupEnd();
+    course.onGroupEnd();
+    heldQuery = null;
     group = new Group();
     drains = false;
   }

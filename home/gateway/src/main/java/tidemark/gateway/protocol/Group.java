@@ -5,12 +5,9 @@ package tidemark.gateway.protocol;
  * phase, and any other throws.
  *
  * <pre>
- * TAKING, PROVING  to  TAKING, PROVING   a message of the extended protocol, or a Prove note
- * TAKING, PROVING  to  GUARDED           our BEGIN has gone ahead of a Query that would commit itself
- * TAKING, PROVING  to  ENDED             a Sync or a Query has been sent
- * GUARDED          to  ENDED_IN_BLOCK    the same, inside that block
- * ENDED_IN_BLOCK   to  ENDED             it has been answered, and the block is to be ended
- * ENDED, CLOSING   to  CLOSING           a message of ours is ending what the Query should have
+ * TAKING, HOLDING  to  TAKING, HOLDING   a message of the extended protocol, or one that commits
+ * TAKING, HOLDING  to  ENDED             a Sync or a Query has been taken
+ * ENDED, CLOSING   to  CLOSING           messages of ours are ending what the Query should have
  * </pre>
  *
  * The next group is a new object.
@@ -19,9 +16,7 @@ final class Group {
   private enum Phase {
     TAKING,
     /** Only a proof, or the answer to a write, is ahead of the Sync. */
-    PROVING,
-    GUARDED,
-    ENDED_IN_BLOCK,
+    HOLDING,
     ENDED,
     CLOSING
   }
@@ -33,17 +28,6 @@ final class Group {
     CLIENTS
   }
 
-  /** How far a commit has come that the site has asked a proof for. It moves down this list. */
-  enum Commit {
-    NOT_BEGUN,
-    /** Its deferred triggers are being run ahead of it, so that the proof covers them. */
-    TRIGGERED,
-    /** One of those has failed, which ends the transaction as the commit would have. */
-    FAILED,
-    PROVED
-  }
-
-  private Commit commit = Commit.NOT_BEGUN;
   private Phase phase = Phase.TAKING;
   private Portals portals = Portals.NONE;
 
@@ -53,34 +37,27 @@ final class Group {
   /** Whether the site has asked what the transaction has done by the end of it. */
   boolean isAskedSoFar;
 
-  /** Whether its Query's write is kept from its commit, by a block of ours or by a cut. */
-  boolean holdsWrite;
+  /** Whether a block that it leaves failed is to be rolled back, as a failed commit would be. */
+  boolean rollsBackFailure;
 
-  /** Whether that has been considered, which is done once. */
-  boolean isHoldDecided;
+  static boolean isOurs(String portal) {
+    return portal.startsWith("tidemark ");
+  }
 
   void onExtended() {
-    phase = phase == Phase.PROVING ? Phase.TAKING : phase;
+    phase = phase == Phase.HOLDING ? Phase.TAKING : phase;
   }
 
-  void awaitProof() {
-    move(Phase.PROVING, phase == Phase.TAKING || phase == Phase.PROVING);
-  }
-
-  void onGuarded() {
-    move(Phase.GUARDED, phase == Phase.TAKING || phase == Phase.PROVING);
+  void holdSync() {
+    move(Phase.HOLDING, !hasEnded());
   }
 
   void end() {
-    move(phase == Phase.GUARDED ? Phase.ENDED_IN_BLOCK : Phase.ENDED, !hasEnded());
-  }
-
-  void leaveBlock() {
-    move(Phase.ENDED, phase == Phase.ENDED_IN_BLOCK);
+    move(Phase.ENDED, !hasEnded());
   }
 
   void close() {
-    move(Phase.CLOSING, phase == Phase.ENDED || phase == Phase.CLOSING);
+    move(Phase.CLOSING, hasEnded());
   }
 
   private void move(Phase next, boolean isLegal) {
@@ -90,20 +67,8 @@ final class Group {
     phase = next;
   }
 
-  Commit commit() {
-    return commit;
-  }
-
-  void moveCommit(Commit next) {
-    if (next.compareTo(commit) <= 0) {
-      throw new IllegalStateException("a commit cannot go from %s to %s".formatted(commit, next));
-    }
-    commit = next;
-  }
-
   void onExecute(String portal) {
-    boolean isOurs = portal.startsWith("tidemark ") && portals != Portals.CLIENTS;
-    portals = isOurs ? Portals.ONLY_OURS : Portals.CLIENTS;
+    portals = isOurs(portal) && portals != Portals.CLIENTS ? Portals.ONLY_OURS : Portals.CLIENTS;
   }
 
   Portals portals() {
@@ -111,12 +76,7 @@ final class Group {
   }
 
   boolean hasEnded() {
-    return phase == Phase.ENDED_IN_BLOCK || phase == Phase.ENDED || phase == Phase.CLOSING;
-  }
-
-  /** Whether a BEGIN of ours keeps its Query from committing by itself. */
-  boolean isInOurBlock() {
-    return phase == Phase.GUARDED || phase == Phase.ENDED_IN_BLOCK;
+    return phase == Phase.ENDED || phase == Phase.CLOSING;
   }
 
   boolean isClosing() {
@@ -125,6 +85,6 @@ final class Group {
 
   /** Whether a CommandComplete may be its last, which has to follow its token. */
   boolean holdsCompletion() {
-    return hasEnded() || phase == Phase.PROVING;
+    return phase != Phase.TAKING;
   }
 }

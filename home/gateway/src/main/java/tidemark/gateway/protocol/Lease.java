@@ -3,6 +3,7 @@ package tidemark.gateway.protocol;
 import java.nio.BufferUnderflowException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,6 +48,8 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
 
   /** A shorter wait is not taken off a timeout, and this much is left for our own statements. */
   private static final long TIMEOUT_SLACK_NANOS = 250 * Scheduler.MILLIS;
+
+  private static final int MAX_AHEAD = 8;
 
   private static final Note GAVE_WAY =
       new Note.Ended(
@@ -154,7 +157,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
   /** What PostgreSQL is running could still commit. An idle transaction can wait for its site. */
   @Override
   public void onForsaken() {
-    if (exchange != null && exchange.isRunning()) {
+    if (exchange != null && (exchange.isRunning() || exchange.probe.holdsForSite())) {
       lose();
     }
   }
@@ -170,8 +173,11 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
     if (awaitsLogin || (open != null && !stream.mayStart())) {
       return false;
     }
-    if (exchange != null && exchange.hasObjected()) {
-      return seekHeard(exchange);
+    if (exchange != null && exchange.awaitsSite()) {
+      return seekAnswer(exchange);
+    }
+    if (exchange != null && exchange.advance()) {
+      return true;
     }
     FramedMessage message = peek();
     if (message == null) {
@@ -197,8 +203,11 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
       taken.remove();
       confirmLogin();
     } else if (exchange != null) {
-      if ((exchange.isIdle() && waitsForEarlierWrites(this::proceed)) || !exchange.offer(message)) {
+      if (exchange.isIdle() && waitsForEarlierWrites(this::proceed)) {
         return false;
+      }
+      if (!exchange.offer(message)) {
+        return exchange != null && (exchange.awaitsSite() || exchange.advance());
       }
       isInLongMessage = !message.isLast();
       taken.remove();
@@ -251,20 +260,36 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
     return taken.peek();
   }
 
+  @Override
+  public List<FramedMessage> ahead() {
+    for (FramedMessage more; taken.size() < MAX_AHEAD && (more = input.next()) != null; ) {
+      taken.add(more);
+    }
+    return taken.stream().limit(MAX_AHEAD).toList();
+  }
+
   /** It sets aside only what the site has sent within one round trip. */
-  private boolean seekHeard(Exchange objector) {
-    FramedMessage message = input.next();
-    if (message == null) {
-      return false;
+  private boolean seekAnswer(Exchange asker) {
+    for (FramedMessage more; (more = input.next()) != null; ) {
+      taken.add(more);
     }
-    if (message.type() == Note.TYPE && Note.read(message) instanceof Note.Heard heard) {
-      // The site has taken them all back, so a pipeline pays for one objection only.
-      taken.removeIf(it -> it.type() == Note.TYPE && Note.read(it) instanceof Note.Presume);
-      objector.proving.onHeard(heard);
-    } else {
-      taken.add(message);
+    // The answer is among the last, and a long pipeline may wait before it.
+    for (Iterator<FramedMessage> rest = taken.descendingIterator(); rest.hasNext(); ) {
+      Note note = Exchange.noteIn(rest.next());
+      if (note != null && asker.takeOutOfTurn(note)) {
+        rest.remove();
+        if (note instanceof Note.Heard) {
+          // The site has taken back all before it, so a pipeline pays for one objection only.
+          while (rest.hasNext()) {
+            if (Exchange.noteIn(rest.next()) instanceof Note.Presume) {
+              rest.remove();
+            }
+          }
+        }
+        return true;
+      }
     }
-    return true;
+    return false;
   }
 
   private void begin(Note first) {

@@ -88,15 +88,17 @@ public final class Transcript {
   }
 
   /** That of a whole Query, or of a FunctionCall. It is not added, and not to be changed. */
-  public Code codeOf(FramedMessage request) {
+  private Code codeOf(FramedMessage request) {
     return request.type() == 'F'
         ? Code.calling(Integer.toUnsignedLong(request.body().getInt()))
         : read(FramedMessage.string(request.body())).code();
   }
 
-  /** Whether SQL's {@code EXECUTE} could name a statement of the protocol's. */
-  public boolean hasParsed() {
-    return !prepared.isEmpty();
+  /** Whether a request may write by the catalog as it was last seen. It is not added. */
+  public boolean mayWrite(FramedMessage request) {
+    Code own = codeOf(request);
+    return own.has(Effect.RUNS_PREPARED)
+        || !Set.of().equals(graphBefore.consequencesOf(own).written());
   }
 
   private void addQueryPiece(FramedMessage piece) {
@@ -305,14 +307,6 @@ public final class Transcript {
     return Set.of().equals(consequences.written())
         && !consequences.has(Effect.ADVANCES_SEQUENCES)
         && !consequences.has(Effect.ACTS);
-  }
-
-  /** Its code with that of a text, which is not added. */
-  Code codeWith(String sql) {
-    Code all = new Code();
-    all.add(code);
-    all.add(read(sql).code());
-    return all;
   }
 
   private Statement read(String sql) {

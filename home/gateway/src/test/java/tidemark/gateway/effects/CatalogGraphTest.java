@@ -705,20 +705,6 @@ record CatalogGraphTest(Path programs) {
   }
 
   @Test
-  void onlyAVolatileCompiledOperatorMayWriteInAnyStatement() throws SQLException {
-    PostgresUrl url = newDatabase();
-    try (Link link = Link.open(url);
-        Lookout own = new Lookout(url, NamePatterns.NONE)) {
-      for (String name : "citext cube dblink hstore intarray isn ltree pg_trgm".split(" ", -1)) {
-        link.execute("CREATE EXTENSION %s SCHEMA public".formatted(name));
-      }
-      assertFalse(own.look().graph().hidesWritesAnywhere());
-      link.execute("CREATE OPERATOR public.~~~ (FUNCTION = public.dblink_exec, RIGHTARG = text)");
-      assertTrue(own.look().graph().hidesWritesAnywhere());
-    }
-  }
-
-  @Test
   void aKnownDefaultGoesUnremarkedAndHidesNoOther() throws SQLException {
     PostgresUrl url = newDatabase();
     try (Link link = Link.open(url);

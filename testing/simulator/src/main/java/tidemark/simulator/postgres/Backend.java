@@ -235,6 +235,9 @@ public final class Backend implements Server.Worker {
     if (!name.isEmpty() && statements.containsKey(name)) {
       throw new SqlException("42P05", "prepared statement " + name + " already exists");
     }
+    if (sql.contains(";")) {
+      throw new SqlException("42601", "cannot insert multiple commands into a prepared statement");
+    }
     statements.put(name, new Prepared(sql, fieldsOf(sql)));
     tell('1', _ -> {});
   }
@@ -351,6 +354,7 @@ public final class Backend implements Server.Worker {
 
   private void ready() {
     if (status == 'I') {
+      session.probes.onIdle();
       tellNotifications();
     }
     tell('Z', out -> out.int8(status));

@@ -57,6 +57,7 @@ final class Session {
   }
 
   private final Server server;
+  final Probes probes = new Probes();
 
   // Of the open transaction.
   private final List<Edit> edits = new ArrayList<>();
@@ -122,7 +123,7 @@ final class Session {
   /** The columns that a statement would give now, or null. Its numbers must all be 0. */
   @Nullable List<Answer.Field> describe(String sql) {
     Answer answer =
-        sql.startsWith("SELECT") || sql.startsWith("SHOW")
+        (sql.startsWith("SELECT") || sql.startsWith("SHOW")) && !Probes.isOne(sql)
             ? new Session(server).run(sql).answer
             : null;
     return answer == null ? null : answer.fields();
@@ -132,6 +133,11 @@ final class Session {
   Outcome run(String sql) {
     Contents seen = snapshot == null ? server.visible().contents : snapshot;
     snapshot = isRepeatable && sql.startsWith("SELECT") ? seen : snapshot;
+    if (Probes.isOne(sql)) {
+      Contents written = Commit.overlay(server.visible().contents, edits);
+      return Outcome.of(
+          Answer.unnamed(probes.answer(sql, written, edits, server.printedPosition())));
+    }
     Query.Asked query = Query.of(sql);
     if (query != null) {
       return Outcome.of(query.on(seen, edits, setting("app.tenant")));
@@ -192,6 +198,7 @@ final class Session {
     }
     writtenTables.add(table.oid);
     made.forEach(edit -> writtenTables.add(seen.table(edit.table()).oid));
+    made.forEach(edit -> probes.count(edit, seen.table(edit.table())));
     edits.addAll(made);
     writes.add(write);
     server.postgres.history.onRun(write, made);

@@ -110,7 +110,7 @@ class HeldCommitsTest {
     }
   }
 
-  @KnownBug(failsWith = "the call ==> expected: <> but was")
+  @Test
   void aProcedureThatIsGivenACommitWhileItsCallerWaitsMayRunIt() throws Exception {
     String define = "CREATE OR REPLACE PROCEDURE late() LANGUAGE plpgsql AS 'BEGIN %s END'";
     String call =

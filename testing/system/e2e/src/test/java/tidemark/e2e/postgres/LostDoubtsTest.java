@@ -23,7 +23,7 @@ class LostDoubtsTest {
           "a write in doubt",
           () -> {
             try (RawClient client = home.connect()) {
-              client.send(query(LATE_WRITE + "; COMMIT"));
+              client.send(query("DO $$BEGIN %s; COMMIT; END$$".formatted(LATE_WRITE)));
               client.until("E");
               return line.cutOffPid() != 0;
             }

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 
-/** A simple query is answered as by PostgreSQL, though home keeps its last COMMIT back. */
+/** A simple query is answered as by PostgreSQL, though home keeps its commits back. */
 class OwnCommitsTest {
   private static final String SCHEMA =
       """
@@ -69,7 +69,28 @@ class OwnCommitsTest {
         "BEGIN; SET LOCAL DateStyle = German|INSERT INTO t VALUES (1); COMMIT",
         "BEGIN; DO $$BEGIN INSERT INTO t VALUES (1); RAISE NOTICE 'a'; END$$; COMMIT",
         "BEGIN; DO $$BEGIN INSERT INTO t VALUES (1); COMMIT; END$$; COMMIT",
-        "INSERT INTO t VALUES (1); COMMIT"
+        "INSERT INTO t VALUES (1); COMMIT",
+        "INSERT INTO t VALUES (1); COMMIT; INSERT INTO t VALUES (2); INSERT INTO t VALUES (nothing)",
+        "INSERT INTO t VALUES (1); COMMIT; INSERT INTO t VALUES (2) nonsense",
+        "BEGIN|INSERT INTO t VALUES (1); COMMIT; INSERT INTO t VALUES (2) nonsense",
+        "BEGIN|INSERT INTO t VALUES (1); COMMIT; INSERT INTO t VALUES (2); ROLLBACK; SELECT 'é', a",
+        "INSERT INTO t VALUES (1); COMMIT; BEGIN; INSERT INTO t VALUES (1)",
+        "INSERT INTO t VALUES (1); INSERT INTO t VALUES",
+        "INSERT INTO t VALUES (1); INSERT INTO t VALUES (2) -- the end",
+        "INSERT INTO t VALUES (1); BEGIN; INSERT INTO t VALUES (2)|COMMIT",
+        "INSERT INTO t VALUES (1); SAVEPOINT s; INSERT INTO t VALUES (2)",
+        "INSERT INTO t VALUES (1); COMMIT AND CHAIN",
+        "INSERT INTO t VALUES (1); ROLLBACK; INSERT INTO t VALUES (2)",
+        "INSERT INTO t VALUES (1); VACUUM t",
+        "BEGIN|SAVEPOINT s; INSERT INTO t VALUES (1); RELEASE s|COMMIT",
+        "BEGIN; SAVEPOINT s; INSERT INTO t VALUES (1), (1)|ROLLBACK TO s; INSERT INTO t VALUES (2); END",
+        "SET LOCAL DateStyle = German; INSERT INTO t VALUES (1)",
+        "INSERT INTO once VALUES (1), (1); COMMIT; INSERT INTO t VALUES (1)",
+        "INSERT INTO t VALUES (1) RETURNING 1 / (id - 1)",
+        "INSERT INTO t VALUES ($1)",
+        "INSERT INTO once VALUES (1), (1) RETURNING id",
+        "DO $$BEGIN INSERT INTO t VALUES (1); COMMIT; INSERT INTO t VALUES (1); END$$",
+        "VACUUM t|CREATE INDEX CONCURRENTLY i ON t (id)|DROP INDEX CONCURRENTLY i"
       })
   void aQueryWithItsOwnCommitGetsPostgresOwnAnswers(String script) throws Exception {
     assertEquals(

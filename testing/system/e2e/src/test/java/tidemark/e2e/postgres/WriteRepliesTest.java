@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
@@ -41,7 +42,7 @@ class WriteRepliesTest {
     fronted.close();
   }
 
-  @KnownBug(failsWith = "rows at the tag ==> expected: <1> but was: <0>")
+  @Test
   void theTagOfAnExtendedCopyFollowsItsCommit() throws Exception {
     String name = Names.fresh("parcel");
     try (RawClient client = far();

@@ -32,7 +32,7 @@ import tidemark.testkit.KnownBug;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class WritesInDoubtTest {
   private static final String LATE_WRITE = "UPDATE t SET v = 'belated'";
-  private static final String UNHELD = LATE_WRITE + "; COMMIT";
+  private static final String UNHELD = "DO $$BEGIN %s; COMMIT; END$$".formatted(LATE_WRITE);
   private static final String BREAKS = " -- " + LATE_WRITE;
   private static final String WAITERS = "SELECT count(*) FROM pg_locks WHERE NOT granted";
   private static final String PREPARE = "PREPARE w(text) AS UPDATE t SET v = $1";
@@ -195,9 +195,16 @@ class WritesInDoubtTest {
     assertOtherRolesWriteStays(1, "", List.of(RawClient.call(routine, LATE_WRITE)));
   }
 
-  @KnownBug(failsWith = "expected: <next> but was: <belated>")
-  void norDoesOneThatNoBlockCanHold() throws Throwable {
-    assertOtherRolesWriteStays(20, "", List.of(query(UNHELD)));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%s; COMMIT",
+        "SET LOCAL work_mem = '1MB'; %s; COMMIT AND NO CHAIN; SELECT 1",
+        "%s WHERE statement_timestamp() IS NOT NULL",
+        "DO $$BEGIN PERFORM put_computed('belated'); END$$ -- %s"
+      })
+  void aLateQueryOfAnyFormReplacesNoOtherRolesWrite(String form) throws Throwable {
+    assertOtherRolesWriteStays(2, "", List.of(query(form.formatted(LATE_WRITE))));
   }
 
   @KnownBug(failsWith = "expected: <next> but was: <belated>")

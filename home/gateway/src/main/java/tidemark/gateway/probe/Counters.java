@@ -1,0 +1,118 @@
+package tidemark.gateway.probe;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tidemark.gateway.session.SessionSql;
+
+/**
+ * One reading of how many rows a connection has changed in some tables. PostgreSQL's counters go on
+ * from one transaction to the next, so only the difference of two readings tells of a statement.
+ */
+public final class Counters {
+  /**
+   * Takes an array of oids, and locks no table. It gives a row for each table and each of its
+   * partitions. A {@code TRUNCATE} shows only as a new file. The subquery hides the array's length,
+   * or PostgreSQL would plan each run anew.
+   */
+  public static final String SQL =
+      """
+      WITH RECURSIVE heap (root, id) AS (
+        SELECT id, id FROM pg_catalog.unnest((SELECT $1::pg_catalog.oid[])) AS id
+        UNION ALL SELECT root, inhrelid FROM heap, LATERAL (SELECT inhrelid FROM pg_catalog.pg_inherits
+          WHERE inhparent OPERATOR(pg_catalog.=) id AND pg_catalog.pg_relation_filenode(id) IS NULL OFFSET 0) AS part)
+      SELECT pg_catalog.pg_current_wal_insert_lsn(), root, pg_catalog.pg_stat_get_xact_tuples_inserted(id),
+        pg_catalog.pg_stat_get_xact_tuples_updated(id), pg_catalog.pg_stat_get_xact_tuples_deleted(id),
+        pg_catalog.pg_relation_filenode(id), pg_catalog.current_setting('track_counts') FROM heap""";
+
+  /** Takes the place of that query if there are no tables. */
+  public static final String POSITION_SQL = "SELECT pg_catalog.pg_current_wal_insert_lsn()";
+
+  /** Has the counters start from zero once the connection is idle outside a transaction. */
+  public static final String RESET_SQL = "SELECT pg_catalog.pg_stat_force_next_flush()";
+
+  /**
+   * What has happened to a table.
+   *
+   * @param isUncounted whether any of its rows may have changed or gone besides
+   */
+  public record Change(long inserted, long updated, long deleted, boolean isUncounted) {
+    static final Change NONE = new Change(0, 0, 0, false);
+
+    public boolean isAny() {
+      return !equals(NONE);
+    }
+
+    public boolean mayRemoveRows() {
+      return updated != 0 || deleted != 0 || isUncounted;
+    }
+
+    public boolean isOfExactly(long rows) {
+      return !isUncounted && inserted + updated + deleted == rows;
+    }
+  }
+
+  /** The sums over a table's partitions. */
+  private record Sums(long inserted, long updated, long deleted, long files) {
+    Sums plus(Sums other) {
+      return new Sums(
+          inserted + other.inserted,
+          updated + other.updated,
+          deleted + other.deleted,
+          files + other.files);
+    }
+  }
+
+  private final Map<Long, Sums> tables = new HashMap<>(4);
+  private long position;
+  private boolean isCounting = true;
+
+  /** The parameter of {@link #SQL}. */
+  public static String arrayOf(Collection<Long> oids) {
+    return oids.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
+  }
+
+  /** Takes a row of either query. */
+  public void add(List<@Nullable String> row) {
+    position = position == 0 ? SessionSql.position(row.getFirst()) : position;
+    if (row.size() > 1) {
+      Sums sums = new Sums(number(row, 2), number(row, 3), number(row, 4), number(row, 5));
+      tables.merge(number(row, 1), sums, Sums::plus);
+      isCounting = "on".equals(row.get(6));
+    }
+  }
+
+  private static long number(List<@Nullable String> row, int column) {
+    return Long.parseLong(Objects.requireNonNullElse(row.get(column), "0"));
+  }
+
+  /** The end of the WAL at this reading; 0 if it has no row. */
+  public long position() {
+    return position;
+  }
+
+  /** {@link #RESET_SQL} has followed this reading. */
+  public void onReset() {
+    tables.replaceAll((_, sums) -> new Sums(0, 0, 0, sums.files));
+  }
+
+  /**
+   * If the earlier reading lacks the table, all that the connection has counted is taken as new.
+   */
+  public Change since(Counters earlier, long table) {
+    Sums now = tables.get(table);
+    if (now == null) {
+      return Change.NONE;
+    }
+    Sums then = earlier.tables.getOrDefault(table, new Sums(0, 0, 0, now.files));
+    return new Change(
+        now.inserted - then.inserted,
+        now.updated - then.updated,
+        now.deleted - then.deleted,
+        now.files != then.files || !isCounting || !earlier.isCounting);
+  }
+}

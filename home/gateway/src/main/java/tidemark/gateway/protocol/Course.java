@@ -1,0 +1,94 @@
+package tidemark.gateway.protocol;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Note;
+
+/**
+ * Where a connection's transaction will stand once all that has been sent has succeeded. PostgreSQL
+ * tells that only at the end of a group, so within one this follows the statements' verbs.
+ */
+final class Course {
+  private static final int MAX_PORTALS = 1_000;
+
+  /** What kind of transaction is open. */
+  enum Standing {
+    /** Nothing has been bound or run in it, so a Sync would end nothing that a client could see. */
+    NONE,
+    /** A portal has been bound, and has yet to run as the transaction's first statement. */
+    BOUND,
+    /** The next Sync commits it. */
+    IMPLICIT,
+    BLOCK,
+    FAILED_BLOCK
+  }
+
+  private final Map<String, Verb> statements = new HashMap<>(2);
+  private final Map<String, Verb> portals = new HashMap<>(2);
+  private Standing standing = Standing.NONE;
+
+  Standing standing() {
+    return standing;
+  }
+
+  boolean isInBlock() {
+    return standing == Standing.BLOCK || standing == Standing.FAILED_BLOCK;
+  }
+
+  /** Whether the next statement would have its transaction to itself. */
+  boolean isAtStart() {
+    return standing == Standing.NONE || standing == Standing.BOUND;
+  }
+
+  void onPrepare(Note.Prepare prepare) {
+    ByteBuffer body = ByteBuffer.wrap(prepare.parse()).position(FramedMessage.HEADER_BYTES);
+    statements.put(FramedMessage.string(body), Script.verbOf(FramedMessage.string(body)));
+  }
+
+  /** That of a Bind's statement, or of an Execute's portal. One of SQL's own holds a query. */
+  Verb verbOf(FramedMessage message) {
+    ByteBuffer body = message.body();
+    String portal = FramedMessage.string(body);
+    return message.type() == 'B'
+        ? statements.getOrDefault(FramedMessage.string(body), Verb.QUERY)
+        : portals.getOrDefault(portal, Verb.QUERY);
+  }
+
+  void onBind(FramedMessage bind) {
+    if (portals.size() >= MAX_PORTALS) {
+      portals.values().removeIf(verb -> !verb.commits());
+    }
+    if (portals.size() < MAX_PORTALS) {
+      portals.put(FramedMessage.string(bind.body()), verbOf(bind));
+    }
+    standing = standing == Standing.NONE ? Standing.BOUND : standing;
+  }
+
+  void onRun(Verb verb) {
+    if (verb.leavesBlock(isInBlock())) {
+      standing = Standing.BLOCK;
+    } else {
+      standing = verb.endsTransaction() ? Standing.NONE : Standing.IMPLICIT;
+    }
+  }
+
+  /** Takes the status in a ReadyForQuery. */
+  void onStatus(char status) {
+    standing =
+        switch (status) {
+          case 'T' -> Standing.BLOCK;
+          case 'E' -> Standing.FAILED_BLOCK;
+          default -> Standing.NONE;
+        };
+    if (standing == Standing.NONE) {
+      portals.clear();
+    }
+  }
+
+  /** The site says what a name stands for in each group that uses it. */
+  void onGroupEnd() {
+    statements.clear();
+  }
+}
