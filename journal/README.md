@@ -66,6 +66,7 @@ model, which had not written the code in question.
 - [A second look at what a transaction has read](lost-updates.md)
 - [Proving a write independent of a stale read](proving-writes-independent.md)
 - [Five stricter rules against stale reads](refusing-more-after-a-stale-read.md)
+- [Naming a row's first commit within a seal](first-commit-in-a-seal.md)
 - [One connection for both kinds of database](one-connection.md)
 - [Judging a transaction by the catalog](judging-by-the-catalog.md)
 - [Pinning the sessions that run unread code](pinning-unread-code.md)
