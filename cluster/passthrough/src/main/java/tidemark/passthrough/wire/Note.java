@@ -281,37 +281,8 @@ public sealed interface Note {
    */
   record Guard(String sql, long token) implements Note {}
 
-  /**
-   * The next message may commit, so what the site has presumed has to be proved.
-   *
-   * @param catalogTs if not 0, the site has judged the writes by its catalog of this timestamp
-   * @param query the text of that message, if it is a Query that runs something before any commit
-   * @param commitOffset where that can be cut before its first commit, or its length if it has
-   *     none. It is 0 if it cannot be cut.
-   * @param commitsAtOnce whether the message is sure to commit before it runs anything else
-   */
-  record Prove(long catalogTs, String query, int commitOffset, boolean commitsAtOnce)
-      implements Note {
-    public static final Prove ONLY_READS = new Prove(0, "", 0, false);
-
-    /** As a timestamp, it asks for a {@link Doubt} that names whatever may be written. */
-    public static final long NO_CATALOG = 1;
-
-    /**
-     * As an offset, it asks for a proof before the Query runs. Another comes before it commits only
-     * if home holds it in a block anyway.
-     */
-    public static final int BEFORE_ONLY = Integer.MAX_VALUE;
-  }
-
-  /**
-   * That catalog may lack something that the writes set off. It waits as an {@link Objection} does.
-   *
-   * @param doings as they will be if the next message runs
-   * @param callsUnseenWriter whether they call a routine that may write, by code that this catalog
-   *     may lack or by a name with escapes. Otherwise home may merely be unable to read them.
-   */
-  record Doubt(Doings doings, boolean callsUnseenWriter) implements Note {}
+  /** The next message may commit, so what the site has presumed has to be proved. */
+  record Prove() implements Note {}
 
   /**
    * The statement may write. It waits, with all that follows it, for a {@link Heard}.
@@ -320,12 +291,8 @@ public sealed interface Note {
    */
   record Objection(String sql, boolean isLasting) implements Note {}
 
-  /**
-   * Overtakes the messages that wait, and takes back every {@link Presume} before it.
-   *
-   * @param veto statements to run unseen, whose failure skips the message that waits
-   */
-  record Heard(List<String> veto) implements Note {}
+  /** Overtakes the messages that wait, and takes back every {@link Presume} before it. */
+  record Heard() implements Note {}
 
   /**
    * What the next Query, Execute or FunctionCall must not change unchecked. Even one that names
@@ -499,16 +466,10 @@ public sealed interface Note {
       case Seen seen ->
           seen.collisions.writeTo(out.int8('V').varLong(seen.token).varLong(seen.floorTs));
       case Presume presume -> out.int8('P').string(presume.sql).bool(presume.opensTransaction);
-      case Prove ask ->
-          out.int8('?')
-              .varLong(ask.catalogTs)
-              .string(ask.query)
-              .varLong(ask.commitOffset)
-              .bool(ask.commitsAtOnce);
-      case Doubt doubt -> doubt.doings.writeTo(out.int8('~').bool(doubt.callsUnseenWriter));
+      case Prove _ -> out.int8('?');
       case Guard guard -> out.int8('g').string(guard.sql).varLong(guard.token);
       case Objection objection -> out.int8('O').string(objection.sql).bool(objection.isLasting);
-      case Heard heard -> out.int8('H').list(heard.veto, (sql, to) -> to.string(sql));
+      case Heard _ -> out.int8('H');
       case Suspects suspects -> suspects.writeFields(out.int8('u'));
       case Position position -> out.int8('@').varLong(position.id).varLong(position.token);
       case Touched touched ->
@@ -595,14 +556,10 @@ public sealed interface Note {
       case 'F' -> new Failed(in.varLong(), Collisions.readFrom(in));
       case 'V' -> new Seen(in.varLong(), in.varLong(), Collisions.readFrom(in));
       case 'P' -> new Presume(in.string(), in.bool());
-      case '?' -> new Prove(in.varLong(), in.string(), Math.toIntExact(in.varLong()), in.bool());
-      case '~' -> {
-        boolean callsUnseenWriter = in.bool();
-        yield new Doubt(Doings.readFrom(in), callsUnseenWriter);
-      }
+      case '?' -> new Prove();
       case 'g' -> new Guard(in.string(), in.varLong());
       case 'O' -> new Objection(in.string(), in.bool());
-      case 'H' -> new Heard(in.list(ByteReader::string));
+      case 'H' -> new Heard();
       case 'u' -> Suspects.readFields(in);
       case '@' -> new Position(in.varLong(), in.varLong());
       case 't' ->

@@ -390,6 +390,9 @@ public final class CatalogGraph {
         if (!isKnown || name.name().startsWith("pg_")) {
           consequences.effects.addAll(OF_UNKNOWN_TARGET);
         }
+        if (name.name().equals("pg_settings")) {
+          consequences.effects.add(Effect.FIRES_RULE);
+        }
       }
       case CALL, GIVE ->
           consequences.declared.addAll(declarations.getOrDefault(name.name(), Set.of()));

@@ -7,6 +7,9 @@ public enum Effect {
   /** A trigger, rule, cascade or routine has a say in which rows change, or how. */
   WRITES_INDIRECTLY,
 
+  /** A rule may give it rows, which PostgreSQL sends only in answer to a simple query. */
+  FIRES_RULE,
+
   /** It may leave a trigger of the user's to run at the commit. */
   DEFERS_TRIGGER,
 

@@ -107,7 +107,7 @@ final class GraphReader {
   private static final String TREES =
       """
       SELECT relation, kind, tree, hashtextextended(writer::text, 0) FROM (
-        SELECT ev_class, CASE ev_type WHEN '1' THEN 'view' ELSE 'rule' END,
+        SELECT ev_class, CASE ev_type WHEN '1' THEN 'view' ELSE 'rewrite' END,
           concat(ev_action, ev_qual), xmin FROM pg_rewrite WHERE ev_class >= 16384
         UNION ALL SELECT polrelid, 'read', concat(polqual, polwithcheck), xmin FROM pg_policy
         UNION ALL SELECT tgrelid, CASE WHEN tgdeferrable THEN 'deferred' ELSE 'rule' END,
@@ -361,6 +361,9 @@ final class GraphReader {
         if (row.getString(2).equals("deferred")) {
           code.effects.add(Effect.DEFERS_TRIGGER);
           graph.deferredTriggers.computeIfAbsent(name, _ -> new Code()).add(code);
+        }
+        if (row.getString(2).equals("rewrite")) {
+          code.effects.add(Effect.FIRES_RULE);
         }
         widenUpdates(name);
         code.effects.add(Effect.WRITES_INDIRECTLY);

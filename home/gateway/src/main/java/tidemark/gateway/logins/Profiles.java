@@ -105,6 +105,10 @@ public final class Profiles {
               FROM (%%s SELECT %14$s::pg_catalog.oid) AS owners (id)
               WHERE NOT pg_catalog.has_language_privilege(id, extname, 'USAGE')) END, NULL, NULL
           FROM pg_catalog.pg_extension WHERE extname OPERATOR(pg_catalog.=) 'plpgsql'
+        UNION ALL SELECT '%18$s', 'yes', NULL, NULL WHERE EXISTS (
+          SELECT FROM pg_catalog.unnest(ARRAY['pg_catalog.pg_attribute', 'pg_catalog.pg_class',
+            'pg_catalog.pg_inherits', 'pg_catalog.pg_type']) AS catalog
+          WHERE NOT pg_catalog.has_table_privilege('public', catalog, 'SELECT'))
         UNION ALL SELECT '%12$s', 'yes', NULL, NULL FROM pg_catalog.pg_settings
           WHERE name OPERATOR(pg_catalog.=) 'dynamic_shared_memory_type'
             AND 'windows' OPERATOR(pg_catalog.<>) ALL (enumvals)
@@ -127,7 +131,8 @@ public final class Profiles {
               SessionSql.ROLE_ID,
               GUARDS_SET_CONFIG,
               SessionSql.idOfRole("SESSION_USER"),
-              Residue.LACK_PLPGSQL);
+              Residue.LACK_PLPGSQL,
+              Residue.HIDES_CATALOG);
 
   /** A part of that query, which is left out for a role that may not read this catalog. */
   private static final String OWNERS =

@@ -14,22 +14,28 @@ import tidemark.gateway.session.SessionSql;
  * from one transaction to the next, so only the difference of two readings tells of a statement.
  */
 public final class Counters {
-  /**
-   * Takes an array of oids, and locks no table. It gives a row for each table and each of its
-   * partitions. A {@code TRUNCATE} shows only as a new file. The subquery hides the array's length,
-   * or PostgreSQL would plan each run anew.
-   */
-  public static final String SQL =
+  /** The subquery hides the array's length, or PostgreSQL would plan each run anew. */
+  private static final String FORM =
       """
       WITH RECURSIVE heap (root, id) AS (
         SELECT id, id FROM pg_catalog.unnest((SELECT $1::pg_catalog.oid[])) AS id
-        UNION ALL SELECT root, inhrelid FROM heap, LATERAL (SELECT inhrelid FROM pg_catalog.pg_inherits
-          WHERE inhparent OPERATOR(pg_catalog.=) id AND pg_catalog.pg_relation_filenode(id) IS NULL OFFSET 0) AS part)
+        UNION ALL SELECT root, part FROM heap, LATERAL (%s
+          AND pg_catalog.pg_relation_filenode(id) IS NULL OFFSET 0) AS parts (part))
       SELECT pg_catalog.pg_current_wal_insert_lsn(), root, pg_catalog.pg_stat_get_xact_tuples_inserted(id),
         pg_catalog.pg_stat_get_xact_tuples_updated(id), pg_catalog.pg_stat_get_xact_tuples_deleted(id),
         pg_catalog.pg_relation_filenode(id), pg_catalog.current_setting('track_counts') FROM heap""";
 
-  /** Takes the place of that query if there are no tables. */
+  private static final String BY_CATALOG =
+      FORM.formatted(
+          "SELECT inhrelid FROM pg_catalog.pg_inherits WHERE inhparent OPERATOR(pg_catalog.=) id");
+
+  /** This takes no right, but locks the partitions as a query of their table would. */
+  private static final String BY_FUNCTION =
+      FORM.formatted(
+          "SELECT relid::pg_catalog.oid FROM pg_catalog.pg_partition_tree(id)"
+              + " WHERE level OPERATOR(pg_catalog.=) 1");
+
+  /** Takes the place of {@link #sql} if there are no tables. */
   public static final String POSITION_SQL = "SELECT pg_catalog.pg_current_wal_insert_lsn()";
 
   /** Has the counters start from zero once the connection is idle outside a transaction. */
@@ -71,7 +77,15 @@ public final class Counters {
   private long position;
   private boolean isCounting = true;
 
-  /** The parameter of {@link #SQL}. */
+  /**
+   * The query, which takes an array of oids. It gives a row for each table and each of its
+   * partitions. A {@code TRUNCATE} shows only as a new file.
+   */
+  public static String sql(boolean mayReadCatalog) {
+    return mayReadCatalog ? BY_CATALOG : BY_FUNCTION;
+  }
+
+  /** Its parameter. */
   public static String arrayOf(Collection<Long> oids) {
     return oids.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
   }

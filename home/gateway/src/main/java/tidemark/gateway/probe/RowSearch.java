@@ -91,8 +91,11 @@ public final class RowSearch {
     return hit;
   }
 
-  /** The first query, or null if the counters have settled it. */
-  public @Nullable String columnsSql() {
+  /** The first query, or null if the counters have to settle it. */
+  public @Nullable String columnsSql(boolean mayReadCatalog) {
+    if (!mayReadCatalog && hit == null && !rows.isEmpty()) {
+      hit = rows.getFirst();
+    }
     if (rows.isEmpty() || hit != null) {
       return null;
     }

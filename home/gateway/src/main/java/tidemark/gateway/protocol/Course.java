@@ -11,7 +11,15 @@ import tidemark.passthrough.wire.Note;
  * tells that only at the end of a group, so within one this follows the statements' verbs.
  */
 final class Course {
+  /** So much of a statement shows in {@code pg_stat_activity}, unless that is set otherwise. */
+  static final int SHOWN_CHARS = 1_024;
+
   private static final int MAX_PORTALS = 1_000;
+
+  private record Prepared(Verb verb, String text) {
+    /** One of SQL's own holds a query. */
+    static final Prepared UNKNOWN = new Prepared(Verb.QUERY, "");
+  }
 
   /** What kind of transaction is open. */
   enum Standing {
@@ -25,8 +33,8 @@ final class Course {
     FAILED_BLOCK
   }
 
-  private final Map<String, Verb> statements = new HashMap<>(2);
-  private final Map<String, Verb> portals = new HashMap<>(2);
+  private final Map<String, Prepared> statements = new HashMap<>(2);
+  private final Map<String, Prepared> portals = new HashMap<>(2);
   private Standing standing = Standing.NONE;
 
   Standing standing() {
@@ -44,24 +52,37 @@ final class Course {
 
   void onPrepare(Note.Prepare prepare) {
     ByteBuffer body = ByteBuffer.wrap(prepare.parse()).position(FramedMessage.HEADER_BYTES);
-    statements.put(FramedMessage.string(body), Script.verbOf(FramedMessage.string(body)));
+    String name = FramedMessage.string(body);
+    String sql = FramedMessage.string(body);
+    statements.put(
+        name,
+        new Prepared(Script.verbOf(sql), sql.substring(0, Math.min(sql.length(), SHOWN_CHARS))));
   }
 
-  /** That of a Bind's statement, or of an Execute's portal. One of SQL's own holds a query. */
+  /** That of a Bind's statement, or of an Execute's portal. */
   Verb verbOf(FramedMessage message) {
+    return find(message).verb;
+  }
+
+  /** The start of the same statement. */
+  String textOf(FramedMessage message) {
+    return find(message).text;
+  }
+
+  private Prepared find(FramedMessage message) {
     ByteBuffer body = message.body();
     String portal = FramedMessage.string(body);
     return message.type() == 'B'
-        ? statements.getOrDefault(FramedMessage.string(body), Verb.QUERY)
-        : portals.getOrDefault(portal, Verb.QUERY);
+        ? statements.getOrDefault(FramedMessage.string(body), Prepared.UNKNOWN)
+        : portals.getOrDefault(portal, Prepared.UNKNOWN);
   }
 
   void onBind(FramedMessage bind) {
     if (portals.size() >= MAX_PORTALS) {
-      portals.values().removeIf(verb -> !verb.commits());
+      portals.values().removeIf(portal -> !portal.verb.commits());
     }
     if (portals.size() < MAX_PORTALS) {
-      portals.put(FramedMessage.string(bind.body()), verbOf(bind));
+      portals.put(FramedMessage.string(bind.body()), find(bind));
     }
     standing = standing == Standing.NONE ? Standing.BOUND : standing;
   }

@@ -348,7 +348,10 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     }
     boolean wantsHold = wantsHold(message);
     Script script = wantsHold ? scriptOf(message) : null;
-    if (proving.objectsToLoneQuery(script != null)) {
+    boolean mayTell =
+        script != null
+            && (message.type() == 'F' || transaction.transcript().mayTellProtocols(message));
+    if (proving.objectsToLoneQuery(script, mayTell)) {
       return false;
     }
     if (!wantsHold) {
@@ -378,7 +381,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     } else {
       group.end();
       copy = Copy.NONE;
-      heldQuery = new HeldQuery(connection, this, clearances, request, script);
+      heldQuery =
+          new HeldQuery(
+              connection, this, clearances, request, script, script.suitsExtendedQuery(mayTell));
     }
     return true;
   }
@@ -589,7 +594,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     boolean holdsTag = verb == Verb.COPY || probe.willProbe(verb.mayChangeRows());
     send(execute, holdsTag ? Sent.HELD : Sent.CLIENTS);
     onRun(verb);
-    probe.onSent(verb.mayChangeRows(), verb != Verb.COPY);
+    probe.onSent(course.textOf(execute), verb.mayChangeRows(), verb != Verb.COPY);
     if (verb == Verb.COPY) {
       copy = Copy.FORESEEN;
     }

@@ -46,6 +46,7 @@ final class HeldQuery {
   private final Script script;
   private final ArrayDeque<Script.Piece> pieces;
   private final boolean hasSuspects;
+  private final boolean isExtended;
 
   /** A setting that lasts only until the commit is not reported. */
   private final Map<String, FramedMessage> reports = new LinkedHashMap<>(0);
@@ -67,7 +68,9 @@ final class HeldQuery {
       Exchange exchange,
       Clearances clearances,
       FramedMessage request,
-      Script script) {
+      Script script,
+      boolean isExtended) {
+    this.isExtended = isExtended;
     this.exchange = exchange;
     this.clearances = clearances;
     this.request = request;
@@ -81,13 +84,13 @@ final class HeldQuery {
     } else if (all.getFirst().first().commits()) {
       phase = Phase.HOLD;
     }
-    if (!isExtended()) {
+    if (!isExtended) {
       reportedBefore = Map.copyOf(connection.reported);
     }
   }
 
   boolean isExtended() {
-    return request.type() == 'Q' && script.suitsExtendedQuery();
+    return isExtended;
   }
 
   boolean hasFailed() {
@@ -203,7 +206,7 @@ final class HeldQuery {
     if (exchange.stumblesIfCancelled() || !probe.isReady(approachTo(piece))) {
       return;
     }
-    if (isExtended()) {
+    if (isExtended) {
       if (piece.first() == Verb.PROCEDURE && !course.isInBlock() && probe.weighsProcedure()) {
         return;
       }
@@ -224,15 +227,19 @@ final class HeldQuery {
     hasProvedReads = false;
     if (phase != Phase.DONE) {
       phase = Phase.PROBE;
-      probe.onSent(piece.mayChangeRows(), isExtended() && piece.first() != Verb.COPY);
-      if (isExtended()) {
+      probe.onSent(
+          script.sql.substring(
+              piece.start(), Math.min(piece.end(), piece.start() + Course.SHOWN_CHARS)),
+          piece.mayChangeRows(),
+          isExtended && piece.first() != Verb.COPY);
+      if (isExtended) {
         exchange.drain();
       }
     }
   }
 
   private Probe.Approach approachTo(Script.Piece piece) {
-    if (request.type() == 'F' || isExtended()) {
+    if (request.type() == 'F' || isExtended) {
       return exchange.approachTo(piece.first());
     }
     boolean mayNeedFirstPlace =
@@ -328,7 +335,7 @@ final class HeldQuery {
   private void finish(FramedMessage last) {
     phase = Phase.DONE;
     boolean isOurCommit = isBlockOurs && last.type() == 'Q' && !isMalformed;
-    if (isExtended() && exchange.skips()) {
+    if (isExtended && exchange.skips()) {
       // The error may have skipped the closing of the unnamed statement.
       exchange.sendOwn(last, reply -> reply.type() == 'Z');
       exchange.sendOwn(CLOSE_UNNAMED, reply -> reply.type() == '3');
@@ -338,7 +345,7 @@ final class HeldQuery {
 
   /** Gives false if the report is to be passed on now. */
   boolean keeps(FramedMessage report) {
-    if (isExtended()) {
+    if (isExtended) {
       return false;
     }
     ByteBuffer body = report.body();

@@ -42,6 +42,7 @@ final class Probe {
   private static final String NO_TRANSACTION_BLOCK = "25P01";
   private static final HeldStatements.Key OWN_STATEMENT =
       new HeldStatements.Key(ByteBuffer.allocate(0), 0, Map.of(), 0);
+  private static final Pattern UNSHOWN = Pattern.compile("[^ -~]");
   private static final Pattern COUNTED_TAG =
       Pattern.compile("(?:INSERT 0|UPDATE|DELETE|MERGE) (\\d+)");
 
@@ -110,6 +111,9 @@ final class Probe {
 
   /** What the transaction has failed with since its statement was answered. */
   private byte[] lateError = {};
+
+  /** The start of the statement. */
+  private String text = "";
 
   private long position;
   private long positionToken;
@@ -329,12 +333,13 @@ final class Probe {
    *
    * @param takesMore whether other messages may follow it before it has been answered
    */
-  void onSent(boolean mayChangeRows, boolean takesMore) {
+  void onSent(String sql, boolean mayChangeRows, boolean takesMore) {
     if (!willProbe(mayChangeRows)) {
       stage = isExpecting() ? Stage.IDLE : stage;
       return;
     }
     hasUnprobedTriggers = true;
+    text = sql;
     stage = Stage.RUNNING;
     if (takesMore) {
       countAfter();
@@ -352,7 +357,20 @@ final class Probe {
     after = new Counters();
     stage = Stage.COUNTING;
     count(after, this::follow);
+    showStatement();
     exchange.drain();
+  }
+
+  /**
+   * Whoever looks in {@code pg_stat_activity} for the holder of a lock is to find the statement
+   * there, and not the probe. A comment does that, and cannot fail while it is in ASCII.
+   */
+  private void showStatement() {
+    String comment = "-- " + UNSHOWN.matcher(text).replaceAll(" ");
+    FramedMessage close = FramedMessage.about('C', 'S', PORTAL);
+    exchange.sendOwn(close, this::follow);
+    exchange.sendOwn(FramedMessage.parse(PORTAL, comment, List.of()), this::follow);
+    exchange.sendOwn(close, this::follow);
   }
 
   /** Whether a commit would run triggers whose writes have to be probed. */
@@ -421,7 +439,11 @@ final class Probe {
   private void describe(List<StaleRows> rows) {
     RowSearch started = new RowSearch(rows, table -> after.since(before, table));
     search = started;
-    ask(Stage.DESCRIBING, started.columnsSql(), started::onColumn);
+    ask(Stage.DESCRIBING, started.columnsSql(mayReadCatalog()), started::onColumn);
+  }
+
+  private boolean mayReadCatalog() {
+    return !connection.residue().hidesCatalog();
   }
 
   private void ask(Stage next, @Nullable String sql, Consumer<List<@Nullable String>> onRow) {
@@ -430,6 +452,7 @@ final class Probe {
     } else {
       stage = next;
       run(sql, onRow, this::follow);
+      showStatement();
       exchange.drain();
     }
   }
@@ -567,7 +590,7 @@ final class Probe {
 
   /** The connection keeps the statement, unless the transaction could list it or drop it unseen. */
   private void count(Counters counters, Predicate<FramedMessage> takes) {
-    String sql = tables.isEmpty() ? Counters.POSITION_SQL : Counters.SQL;
+    String sql = tables.isEmpty() ? Counters.POSITION_SQL : Counters.sql(mayReadCatalog());
     List<String> values = tables.isEmpty() ? List.of() : List.of(Counters.arrayOf(tables));
     String name = tables.isEmpty() ? "tidemark position" : "tidemark counters";
     HeldStatements held = connection.statements;

@@ -1,7 +1,8 @@
 package tidemark.gateway.protocol;
 
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.effects.Effect;
 import tidemark.gateway.lending.Pool;
 import tidemark.gateway.session.SessionSql;
 import tidemark.gateway.verdict.PresumedReads;
@@ -15,6 +16,12 @@ import tidemark.passthrough.wire.Note;
  * the commit waits until the site has heard so.
  */
 final class Proving {
+  private static final String IDLE_TIMEOUT = "idle_in_transaction_session_timeout";
+  private static final Pattern NAMES_IDLE_TIMEOUT =
+      Pattern.compile(IDLE_TIMEOUT, Pattern.CASE_INSENSITIVE);
+  private static final Pattern NONE_OR_SECONDS =
+      Pattern.compile("0|[1-9]\\d{3,}(ms)?|[1-9]\\d*(s|min|h|d)");
+
   private final Pool pool;
   private final ServerConnection connection;
   private final Exchange exchange;
@@ -43,18 +50,26 @@ final class Proving {
     return presumed.nextThatEnds() != null && !exchange.course.isInBlock();
   }
 
-  /** Gives whether a presumed Query has to wait, since its commit is not going to be held. */
-  boolean objectsToLoneQuery(boolean canHold) {
+  /**
+   * Gives whether a presumed Query has to wait, since its commit is not going to be held.
+   *
+   * @param script null if it cannot be
+   */
+  boolean objectsToLoneQuery(@Nullable Script script, boolean mayTellProtocols) {
     String sql = presumed.nextThatEnds();
     if (sql == null || exchange.course.isInBlock()) {
       return false;
     }
-    // In an extended query, now() would be earlier than its statement_timestamp().
-    boolean isLasting = transcript().consequencesOf(sql).has(Effect.TIMES_STATEMENT);
-    if (isLasting || !canHold) {
-      object(new Note.Objection(sql, isLasting));
+    // A block of ours is idle for a moment, which must not cost a mere reader its session.
+    boolean objects =
+        script == null
+            || (!script.suitsExtendedQuery(mayTellProtocols)
+                && (NAMES_IDLE_TIMEOUT.matcher(sql).find()
+                    || !NONE_OR_SECONDS.matcher(idleTimeout()).matches()));
+    if (objects) {
+      object(new Note.Objection(sql, false));
     }
-    return isLasting || !canHold;
+    return objects;
   }
 
   /** Takes a {@link Note.Prove}, and gives false if that has to wait. */
@@ -87,7 +102,7 @@ final class Proving {
   }
 
   private String idleTimeout() {
-    String timeout = connection.residue().valueOf("idle_in_transaction_session_timeout");
+    String timeout = connection.residue().valueOf(IDLE_TIMEOUT);
     return timeout == null ? "0" : timeout;
   }
 

@@ -181,14 +181,18 @@ final class Script {
     return statements;
   }
 
-  /** Whether it is one statement, which an extended query would run just as a simple one does. */
-  boolean suitsExtendedQuery() {
-    if (statements.size() != 1) {
-      return false;
-    }
-    Verb verb = statements.getFirst().verb;
-    // A routine's definition may name its parameters.
-    return verb == Verb.DEFINITION || (verb.mayWrite() && verb != Verb.FETCH && !hasParameter);
+  /**
+   * Whether it is one statement that is to go as an extended query. One that may need its
+   * transaction to itself does so even if it could tell.
+   */
+  boolean suitsExtendedQuery(boolean mayTellProtocols) {
+    return statements.size() == 1
+        && switch (statements.getFirst().verb) {
+          case DEFINITION -> true;
+          case PROCEDURE -> !hasParameter;
+          case WRITE, COPY, QUERY -> !hasParameter && !mayTellProtocols;
+          default -> false;
+        };
   }
 
   /** Whether PostgreSQL describes its rows before it runs, rather than once it has them all. */

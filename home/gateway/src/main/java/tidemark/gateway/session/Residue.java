@@ -38,6 +38,9 @@ public final class Residue {
   /** Among the settings: the ids of its role and of any owners, if they may not run a DO. */
   public static final String LACK_PLPGSQL = "tidemark.lack_plpgsql";
 
+  /** It is in a profile if some role may be unable to read the catalogs of tables. */
+  public static final String HIDES_CATALOG = "tidemark.hides_catalog";
+
   /** What routines have planned here. It moves down this list, until the plans are discarded. */
   private enum Plans {
     NONE,
@@ -241,6 +244,10 @@ public final class Residue {
     String ids = profile.settings().get(LACK_PLPGSQL);
     return ids != null
         && Stream.of(ids.split(" ")).anyMatch(id -> id.equals(valueOf(Profile.ROLE_ID)));
+  }
+
+  public boolean hidesCatalog() {
+    return profile.settings().containsKey(HIDES_CATALOG);
   }
 
   public boolean hasFixedTypes() {

@@ -101,6 +101,15 @@ public final class Transcript {
         || !Set.of().equals(graphBefore.consequencesOf(own).written());
   }
 
+  /** Whether a Query names something that may tell it from an extended one. */
+  public boolean mayTellProtocols(FramedMessage query) {
+    Code own = codeOf(query);
+    Consequences spelled = graphBefore.spelledConsequencesOf(own);
+    return spelled.has(Effect.FIRES_RULE)
+        || spelled.has(Effect.TIMES_STATEMENT)
+        || own.has(Effect.RUNS_PREPARED);
+  }
+
   private void addQueryPiece(FramedMessage piece) {
     int start = piece.isFirst() ? FramedMessage.HEADER_BYTES : 0;
     int end = piece.bytes().length - (piece.isLast() ? 1 : 0);

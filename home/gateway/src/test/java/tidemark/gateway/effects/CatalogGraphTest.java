@@ -228,7 +228,7 @@ record CatalogGraphTest(Path programs) {
           SELECT 1 FROM log, leader | holds
           INSERT INTO defaulted DEFAULT VALUES | app.default defaulted
           SELECT * FROM guarded | app.policy
-          INSERT INTO ruled VALUES ('') | log ruled writes_indirectly
+          INSERT INTO ruled VALUES ('') | fires_rule log ruled writes_indirectly
           SELECT billing.reverse(2) | log writes_indirectly
           SELECT total(1) | app.sum
           SELECT tenant() | folds_state
@@ -239,7 +239,7 @@ record CatalogGraphTest(Path programs) {
           SELECT note('x') | log writes_indirectly
           SET LOCAL "App".user_id = 1; SET LOCAL statement_timeout = 5 | local:app.user_id sets_locally
           SELECT set_config('timezone', 'UTC', false) | changes_settings
-          UPDATE pg_settings SET setting = '1' | advances_sequences changes_settings writes_anything
+          UPDATE pg_settings SET setting = '1' | advances_sequences changes_settings fires_rule writes_anything
           DO $$ BEGIN RESET app.x; END $$ | advances_sequences app.x changes_settings holds writes_anything
           SELECT lastval() | recalls_sequences
           SELECT put('a.b') | pins

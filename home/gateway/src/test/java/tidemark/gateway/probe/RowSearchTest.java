@@ -44,6 +44,7 @@ class RowSearchTest {
   private final Path programs;
   private Postgres server;
   private Connection connection;
+  private boolean mayReadCatalog = true;
 
   RowSearchTest(Path programs) {
     this.programs = programs;
@@ -146,6 +147,14 @@ class RowSearchTest {
   }
 
   @Test
+  void aRoleThatMayNotReadTheCatalogIsJudgedByItsTables() throws Exception {
+    mayReadCatalog = false;
+    String hidden = "REVOKE ALL ON ALL TABLES IN SCHEMA pg_catalog FROM PUBLIC; SET LOCAL ROLE app";
+    assertTrue(hits(hidden, "UPDATE leaf SET n = 1 WHERE id = 2", row("part", true, "1")));
+    assertFalse(hits(hidden, "UPDATE cart SET n = 1", row("part", true, "1")));
+  }
+
+  @Test
   void keysAreComparedAlikeUnderAnyNamesAndSettings() throws Exception {
     run("CREATE TYPE mood AS ENUM ('sad', 'glad'); CREATE DOMAIN code AS text");
     String odd =
@@ -211,7 +220,7 @@ class RowSearchTest {
   private @Nullable StaleRows hit(String prelude, String write, List<StaleRows> stale)
       throws SQLException {
     String oids = Counters.arrayOf(stale.stream().map(StaleRows::table).distinct().toList());
-    String count = Counters.SQL.replace("$1", "'" + oids + "'");
+    String count = Counters.sql(mayReadCatalog).replace("$1", "'" + oids + "'");
     Counters before = new Counters();
     Counters after = new Counters();
     run("BEGIN;" + prelude);
@@ -219,7 +228,7 @@ class RowSearchTest {
     run(write);
     ask(count, after::add);
     RowSearch search = new RowSearch(stale, table -> after.since(before, table));
-    String columns = search.columnsSql();
+    String columns = search.columnsSql(mayReadCatalog);
     if (columns != null) {
       ask(columns, search::onColumn);
       String rows = search.rowsSql();

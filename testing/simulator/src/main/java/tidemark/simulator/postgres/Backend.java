@@ -235,7 +235,7 @@ public final class Backend implements Server.Worker {
     if (!name.isEmpty() && statements.containsKey(name)) {
       throw new SqlException("42P05", "prepared statement " + name + " already exists");
     }
-    if (sql.contains(";")) {
+    if (sql.contains(";") && !sql.startsWith("--")) {
       throw new SqlException("42601", "cannot insert multiple commands into a prepared statement");
     }
     statements.put(name, new Prepared(sql, fieldsOf(sql)));

@@ -48,7 +48,7 @@ final class Dispatch {
       }
       outbound.handOverPortal(request, state);
       if (settlement.presumptions.hasAny() && outbound.mayCommitEarlier(request)) {
-        outbound.note(Note.Prove.ONLY_READS);
+        outbound.note(new Note.Prove());
       }
       if (request.type == 'Q' || request.type == 'B' || request.type == 'F') {
 

@@ -463,7 +463,7 @@ public final class Passage {
 
   private void answer(Note.Objection objection) {
     settlement.presumptions.onObjection(objection);
-    Objects.requireNonNull(conduit).pipe.write(new Note.Heard(List.of()).message().bytes());
+    Objects.requireNonNull(conduit).pipe.write(new Note.Heard().message().bytes());
   }
 
   private void settle(Note.Settled settled, Output out) {

@@ -173,7 +173,7 @@ class OutcomesTest {
     try (Session admin = fronted.admin()) {
       admin.jdbc().createStatement().execute("BEGIN; LOCK gate");
       client.send(query(sql + "; SELECT * FROM gate"));
-      terminateOnceBlocked("%FROM gate");
+      terminateOnceBlocked("%FROM gate%");
       assertEquals("1", fronted.direct(RECEIPTS));
       return answers(client).getLast();
     }
@@ -672,7 +672,7 @@ class OutcomesTest {
     }
     // Only in a transaction block would the backend's clock for that timeout run.
     String isInBlock =
-        "SELECT xact_start < query_start FROM pg_stat_activity WHERE pid = pg_backend_pid()";
+        "SELECT query ~ '[B]EGIN' FROM pg_stat_activity WHERE pid = pg_backend_pid()";
     last(client, isSetInQuery ? "RESET ALL" : set);
     assertEquals("f", last(client, isSetInQuery ? set + ";" + isInBlock : isInBlock));
   }

@@ -85,9 +85,11 @@ class OwnCommitsTest {
         "BEGIN|SAVEPOINT s; INSERT INTO t VALUES (1); RELEASE s|COMMIT",
         "BEGIN; SAVEPOINT s; INSERT INTO t VALUES (1), (1)|ROLLBACK TO s; INSERT INTO t VALUES (2); END",
         "SET LOCAL DateStyle = German; INSERT INTO t VALUES (1)",
-        "INSERT INTO once VALUES (1), (1); COMMIT; INSERT INTO t VALUES (1)",
+        "BEGIN; INSERT INTO once VALUES (1), (1); COMMIT; INSERT INTO t VALUES (1)",
         "INSERT INTO t VALUES (1) RETURNING 1 / (id - 1)",
         "INSERT INTO t VALUES ($1)",
+        "UPDATE pg_settings SET setting = '6000' WHERE name = 'work_mem'",
+        "INSERT INTO t SELECT 1 WHERE now() = statement_timestamp()",
         "INSERT INTO once VALUES (1), (1) RETURNING id",
         "DO $$BEGIN INSERT INTO t VALUES (1); COMMIT; INSERT INTO t VALUES (1); END$$",
         "VACUUM t|CREATE INDEX CONCURRENTLY i ON t (id)|DROP INDEX CONCURRENTLY i"
