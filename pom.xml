@@ -53,8 +53,10 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-sources/.* -Xep:ArrayRecordComponent:OFF</errorprone>
-    <!-- Where tests start servers and mostly wait for them, one class runs for every four cores. -->
-    <slowTestForks>0.25C</slowTestForks>
+    <!-- A module whose tests start servers runs several classes at once, and gives each some cores.
+         testkit's Turns shares the machine's cores among the classes of all modules. -->
+    <slowTestForks>0.33C</slowTestForks>
+    <coresPerTestClass>0</coresPerTestClass>
   </properties>
 
   <dependencyManagement>
@@ -182,6 +184,11 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx2g</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <systemPropertyVariables>
+            <junit.jupiter.extensions.autodetection.enabled>true</junit.jupiter.extensions.autodetection.enabled>
+            <tidemark.test.cores>${coresPerTestClass}</tidemark.test.cores>
+            <tidemark.test.ledger>${maven.multiModuleProjectDirectory}/target/cores</tidemark.test.ledger>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>

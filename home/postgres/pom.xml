@@ -10,6 +10,10 @@
   </parent>
   <artifactId>tidemark-postgres</artifactId>
 
+  <properties>
+    <coresPerTestClass>1</coresPerTestClass>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>tidemark</groupId>

@@ -13,6 +13,7 @@
   <properties>
     <ratis.version>3.3.0</ratis.version>
     <forkCount>${slowTestForks}</forkCount>
+    <coresPerTestClass>2</coresPerTestClass>
   </properties>
 
   <dependencies>

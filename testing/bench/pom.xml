@@ -10,6 +10,10 @@
   </parent>
   <artifactId>tidemark-bench</artifactId>
 
+  <properties>
+    <coresPerTestClass>2</coresPerTestClass>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -13,6 +13,7 @@
 
   <properties>
     <forkCount>${slowTestForks}</forkCount>
+    <coresPerTestClass>3</coresPerTestClass>
   </properties>
 
   <dependencies>

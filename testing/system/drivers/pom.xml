@@ -11,6 +11,10 @@
   <artifactId>tidemark-drivers</artifactId>
   <description>Tests that run real clients, and the examples, against a cluster.</description>
 
+  <properties>
+    <coresPerTestClass>3</coresPerTestClass>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>tidemark</groupId>

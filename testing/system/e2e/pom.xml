@@ -14,8 +14,7 @@
     <!-- Only tests live here. -->
     <maven.main.skip>true</maven.main.skip>
     <forkCount>${slowTestForks}</forkCount>
-    <!-- The longest classes are in the last package, and should not start last. -->
-    <surefire.runOrder>reversealphabetical</surefire.runOrder>
+    <coresPerTestClass>3</coresPerTestClass>
   </properties>
 
   <dependencies>
@@ -44,4 +43,65 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-resources-plugin</artifactId>
+        <executions>
+          <!-- Surefire starts the longest classes first by this file, and then overwrites it. -->
+          <execution>
+            <id>durations</id>
+            <phase>process-test-resources</phase>
+            <goals>
+              <goal>copy-resources</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${project.basedir}</outputDirectory>
+              <overwrite>true</overwrite>
+              <resources>
+                <resource>
+                  <directory>src/test/durations</directory>
+                </resource>
+              </resources>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <runOrder>balanced</runOrder>
+          <runOrderStatisticsFileChecksum>durations</runOrderStatisticsFileChecksum>
+          <properties>
+            <configurationParameters>
+              junit.jupiter.testmethod.order.default=org.apache.maven.surefire.junitplatform.ReverseOrdering$ReverseMethodOrder
+            </configurationParameters>
+          </properties>
+        </configuration>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration>
+              <excludedGroups>deadline</excludedGroups>
+            </configuration>
+          </execution>
+          <execution>
+            <id>deadlines</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>deadline</groups>
+              <forkCount>0.125C</forkCount>
+              <reportNameSuffix>deadlines</reportNameSuffix>
+              <systemPropertyVariables>
+                <tidemark.test.cores>8</tidemark.test.cores>
+              </systemPropertyVariables>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

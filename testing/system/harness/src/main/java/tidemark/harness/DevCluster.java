@@ -193,6 +193,15 @@ public final class DevCluster implements AutoCloseable {
     }
   }
 
+  /** Waits until each running cache of a site has applied the log up to the timestamp. */
+  public void awaitLog(String site, long ts) throws InterruptedException {
+    for (String cache : runningCaches(site)) {
+      Eventually.expect(
+          cache + " to have the log up to " + ts,
+          () -> metric(cache, "tidemark_watermark") >= (double) ts);
+    }
+  }
+
   /** Sends SIGTERM, and waits for the cluster to stop. */
   @Override
   public void close() {

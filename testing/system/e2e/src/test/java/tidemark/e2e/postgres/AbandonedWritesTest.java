@@ -33,6 +33,7 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.testkit.KnownBug;
 
 /** A write that has been given up does not start, and stops if it has. */
+@SharesCluster
 class AbandonedWritesTest {
   private static final int POOL_SIZE = 4;
   private static final int ROWS = 300;

@@ -24,6 +24,7 @@ import tidemark.harness.Programs;
 import tidemark.harness.Session;
 
 /** {@code tidemark sessions} and {@code tidemark take-out}, in a site of two caches. */
+@SharesCluster
 class AdministrationTest {
   private static final String SCHEMA =
       """

@@ -17,6 +17,7 @@ import tidemark.harness.Session;
 import tidemark.testkit.KnownBug;
 
 /** Sites have their own code for the built-in routines, which a superuser can change. */
+@SharesCluster
 class AlteredBuiltInsTest {
   private static final String SCHEMA =
       """

@@ -17,6 +17,7 @@ import tidemark.harness.Session;
 import tidemark.testkit.Postgres;
 
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@SharesCluster
 class AuditTest {
   private static final String SCHEMA =
       """

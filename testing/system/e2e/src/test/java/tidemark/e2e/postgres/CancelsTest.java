@@ -28,6 +28,7 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.testkit.Postgres;
 
 /** A cancel or a timeout stops a write wherever it has got to, and stops nothing else. */
+@SharesCluster
 class CancelsTest {
   private static final String COUNT = "SELECT count(*) FROM file";
   private static final String LONG = "x".repeat(24_000_000);

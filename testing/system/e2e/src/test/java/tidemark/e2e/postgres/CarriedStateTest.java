@@ -24,6 +24,7 @@ import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** A session that has lost the pool's one connection gets its state back, or an error. */
+@SharesCluster
 class CarriedStateTest {
   private static final String ELSEWHERE = " FROM pg_sleep(0)";
   private static final String INSERT = "INSERT INTO item DEFAULT VALUES RETURNING id";

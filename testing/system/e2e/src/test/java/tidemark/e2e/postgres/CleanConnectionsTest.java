@@ -21,6 +21,7 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.testkit.KnownBug;
 
 /** Roles and tenants take turns on one connection, and none gets another's rights or code. */
+@SharesCluster
 class CleanConnectionsTest {
   private static final String ELSEWHERE = " FROM pg_sleep(0)";
 

@@ -28,6 +28,7 @@ import tidemark.passthrough.wire.FramedMessage;
  * A role's other connections see the row that a write has run into, or that any reply tells of. The
  * log is held up meanwhile, so only the shared token keeps the site from missing that row.
  */
+@SharesCluster
 class CollisionsTest {
   private static final String BY_KEY = "SELECT count(*) FROM person WHERE id = #";
   private static final String INSERT = "INSERT INTO person VALUES (#, 'x#', 0)";

@@ -26,6 +26,7 @@ import tidemark.passthrough.wire.FramedMessage;
  * Has reads wait for the pool's only connection, so that they go together, and compares what each
  * client hears with what PostgreSQL tells a client of its own. No site has an unlogged table.
  */
+@SharesCluster
 class ConvoyTest {
   private static final String SCHEMA =
       """

@@ -24,6 +24,7 @@ import tidemark.harness.Eventually;
 
 /** No client stops a node that has little memory and few files. */
 @Timeout(120)
+@SharesCluster
 class CrampedNodesTest {
   private static Fronted fronted;
 

@@ -25,6 +25,7 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.testkit.KnownBug;
 
 /** A transaction may fetch a portal's rows in parts, as JDBC does with a fetch size. */
+@SharesCluster
 class FetchedInPartsTest {
   private static final String SCHEMA =
       """
@@ -134,30 +135,21 @@ class FetchedInPartsTest {
   })
   void fetchingAStaleRowIsNoOverwrite(String handOver, boolean isPipelined) throws Exception {
     String read = "SELECT hits FROM counter ORDER BY id";
-    Eventually.expect(
-        "a read to outrun the log",
-        () -> {
-          try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "app")) {
-            fronted.awaitLocal(read);
-            String hits;
-            fronted.cluster().fault("stall", "eu");
-            try {
-              hits =
-                  fronted.direct("UPDATE counter SET hits = hits + 1 WHERE id = 2 RETURNING hits");
-              open(far, read);
-            } finally {
-              fronted.cluster().fault("heal");
-            }
-            if (isPipelined) {
-              far.send(RawClient.parse("", handOver), bind("", 0), RawClient.execute("", 0));
-            } else {
-              far.run(handOver);
-            }
-            String fetched = fetch(far);
-            assertEquals(List.of("C COMMIT|", "Z I"), far.run("COMMIT"), fetched);
-            return !fetched.equals(hits);
-          }
-        });
+    fronted.awaitCached(read);
+    try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      String stale = fronted.direct("SELECT hits FROM counter WHERE id = 2");
+      try (Gate _ = fronted.gate().holdLog()) {
+        fronted.direct("UPDATE counter SET hits = hits + 1 WHERE id = 2");
+        open(far, read);
+      }
+      if (isPipelined) {
+        far.send(RawClient.parse("", handOver), bind("", 0), RawClient.execute("", 0));
+      } else {
+        far.run(handOver);
+      }
+      assertEquals(stale, fetch(far));
+      assertEquals(List.of("C COMMIT|", "Z I"), far.run("COMMIT"));
+    }
   }
 
   @ParameterizedTest

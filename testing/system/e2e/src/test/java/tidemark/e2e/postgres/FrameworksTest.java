@@ -24,6 +24,7 @@ import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** Real programs, unchanged, through a far site. One that is not installed is skipped. */
+@SharesCluster
 class FrameworksTest {
   private static final Path RECIPES = Path.of("../../../clients/examples/recipes");
 

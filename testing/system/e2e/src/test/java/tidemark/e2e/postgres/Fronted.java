@@ -13,7 +13,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import tidemark.cli.dev.ClusterFile;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
@@ -139,10 +141,48 @@ record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
    * A token for every commit so far. It comes from home's cache, so the far site learns nothing.
    */
   long position() throws SQLException {
-    try (Session home = new Session(connect(port("home-1"), "shop", "app", "secret"))) {
-      home.read("SELECT pg_current_wal_insert_lsn()");
-      return home.token();
+    return positionThrough("home-1");
+  }
+
+  private long positionThrough(String cache) throws SQLException {
+    try (Session session = new Session(connect(port(cache), "shop", "app", "secret"))) {
+      session.read("SELECT pg_current_wal_insert_lsn()");
+      return session.token();
     }
+  }
+
+  /**
+   * Waits until the pool is idle, home has read the catalog, and the far site has every commit so
+   * far and knows its token. Home looks at the catalog before it gives a token.
+   */
+  void settle() throws Exception {
+    awaitIdlePool();
+    AtomicLong token = new AtomicLong();
+    Eventually.expect(
+        "a statement to pass through",
+        () -> {
+          token.set(positionThrough(FAR));
+          return true;
+        });
+    cluster.awaitLog("eu", token.get());
+    awaitIdlePool();
+  }
+
+  private void awaitIdlePool() throws InterruptedException {
+    for (ClusterFile.Entry node : cluster.nodes()) {
+      if (node.isReplica() && node.isRunning()) {
+        Eventually.expect(
+            node.name() + "'s pool to be idle",
+            () -> cluster.metric(node.name(), "tidemark_pool_connections{state=\"lent\"}") == 0);
+      }
+    }
+  }
+
+  /** Waits until that many sessions are in the queue of the only home node's pool. */
+  void awaitQueued(int sessions) throws InterruptedException {
+    Eventually.expect(
+        sessions + " to wait for a connection",
+        () -> cluster.metric("db-1", "tidemark_pool_waiting") >= sessions);
   }
 
   /** The far site's gate, which holds nothing yet. */

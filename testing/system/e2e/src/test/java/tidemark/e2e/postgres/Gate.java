@@ -3,7 +3,6 @@ package tidemark.e2e.postgres;
 import java.io.IOException;
 import java.sql.SQLException;
 import tidemark.harness.DevCluster;
-import tidemark.harness.Eventually;
 
 /**
  * Holds back a site's log or its proofs, so that a test makes a stale read and does not race for
@@ -29,7 +28,7 @@ final class Gate implements AutoCloseable {
 
   /** Returns once the site has every commit so far, and will get no later one. */
   Gate holdLog() throws IOException, InterruptedException, SQLException {
-    awaitLog(fronted.position());
+    cluster.awaitLog(site, fronted.position());
     cluster.fault("stall", site);
     return this;
   }
@@ -40,21 +39,21 @@ final class Gate implements AutoCloseable {
    */
   long seal() throws InterruptedException, SQLException {
     long token = fronted.position();
-    awaitWatermark("home-1", token);
+    cluster.awaitLog("home", token);
     return token;
   }
 
   /** Returns once the site has the log up to the token. The rest stays held. */
   void releaseLogTo(long token) throws IOException, InterruptedException {
     cluster.fault("release-to", site, Long.toString(token));
-    awaitLog(token);
+    cluster.awaitLog(site, token);
   }
 
   /** Returns once the site has every commit so far, with a token for them. */
   long releaseLog() throws IOException, InterruptedException, SQLException {
     cluster.fault("release", site);
     long token = fronted.position();
-    awaitLog(token);
+    cluster.awaitLog(site, token);
     return token;
   }
 
@@ -73,17 +72,5 @@ final class Gate implements AutoCloseable {
   public void close() throws IOException, InterruptedException, SQLException {
     releaseProofs();
     releaseLog();
-  }
-
-  private void awaitLog(long token) throws InterruptedException {
-    for (String cache : cluster.runningCaches(site)) {
-      awaitWatermark(cache, token);
-    }
-  }
-
-  private void awaitWatermark(String cache, long token) throws InterruptedException {
-    Eventually.expect(
-        cache + " to have the log up to " + token,
-        () -> cluster.metric(cache, "tidemark_watermark") >= (double) token);
   }
 }

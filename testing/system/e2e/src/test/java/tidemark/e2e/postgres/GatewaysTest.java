@@ -24,6 +24,7 @@ import tidemark.harness.Session;
 import tidemark.testkit.Postgres;
 
 /** Three gateways, with fewer connections between them than the site has sessions. */
+@SharesCluster
 class GatewaysTest {
 
   private static final int POOL = 30;

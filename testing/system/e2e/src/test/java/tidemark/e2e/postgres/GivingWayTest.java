@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sessions that unread code has pinned hold all the connections that their role may have. */
+@SharesCluster
 class GivingWayTest {
   private static final String PIN = "SELECT worth('1')";
 

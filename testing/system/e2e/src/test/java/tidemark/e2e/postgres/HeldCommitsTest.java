@@ -19,6 +19,7 @@ import tidemark.harness.Session;
 import tidemark.testkit.KnownBug;
 
 /** A client cannot tell that its simple query has run in a block of home's. */
+@SharesCluster
 class HeldCommitsTest {
   private static final String SCHEMA =
       """

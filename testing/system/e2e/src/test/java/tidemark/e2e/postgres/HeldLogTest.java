@@ -13,6 +13,7 @@ import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 
 /** The faults by which other tests make a site stale. */
+@SharesCluster
 class HeldLogTest {
   private static final String READ = "SELECT n FROM counter WHERE id = 1";
 

@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 
 /** What is sent to {@code /v1/query} reaches PostgreSQL as it was sent, or is refused. */
+@SharesCluster
 class HttpValuesTest {
   private static Fronted fronted;
 

@@ -24,6 +24,7 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.footprint.SteadyFunctions;
 
 /** The races and protocols of kept answers. {@link ProofTest} has which queries may have them. */
+@SharesCluster
 class KeptAnswersTest {
   private static final String SCHEMA =
       """

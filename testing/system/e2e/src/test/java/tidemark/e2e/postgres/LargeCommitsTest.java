@@ -18,6 +18,7 @@ import tidemark.harness.Session;
 
 /** Commits that are small in PostgreSQL's stream, and larger than home's heap once taken apart. */
 @Timeout(240)
+@SharesCluster
 class LargeCommitsTest {
 
   private static Fronted fronted;

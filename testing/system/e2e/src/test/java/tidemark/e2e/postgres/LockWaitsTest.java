@@ -22,6 +22,7 @@ import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 
 /** More writers wait for a lock than the pool has connections. */
+@SharesCluster
 class LockWaitsTest {
   private static final int POOL = 12;
   private static final String WAITS = "SELECT count(*) FROM pg_locks WHERE NOT granted";

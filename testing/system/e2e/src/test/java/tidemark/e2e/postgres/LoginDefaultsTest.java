@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 
 /** A session has the defaults of its login for life, Tidemark's own among them. */
+@SharesCluster
 class LoginDefaultsTest {
   private static final String BOUND = "SHOW tidemark.max_staleness";
   private static final String READ = "SELECT n FROM counter WHERE id = 1";

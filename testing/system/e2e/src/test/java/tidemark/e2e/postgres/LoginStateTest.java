@@ -33,6 +33,7 @@ import tidemark.harness.Eventually;
 import tidemark.testkit.Postgres;
 
 /** A session starts with what PostgreSQL would give it. */
+@SharesCluster
 class LoginStateTest {
   private static final String ELSEWHERE = " FROM pg_sleep(0)";
 

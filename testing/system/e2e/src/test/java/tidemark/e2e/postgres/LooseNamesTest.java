@@ -19,6 +19,7 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.footprint.SteadyFunctions;
 
 /** No answer is kept in which a name may stand for more than a site has followed. */
+@SharesCluster
 class LooseNamesTest {
   private static final String SCHEMA =
       """

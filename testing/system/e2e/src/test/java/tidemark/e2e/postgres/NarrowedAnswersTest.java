@@ -27,6 +27,7 @@ import tidemark.passthrough.wire.FramedMessage;
 /**
  * A kept answer ends with the writes to the columns and rows that it read, and outlasts the rest.
  */
+@SharesCluster
 class NarrowedAnswersTest {
   private static final String SCHEMA =
       """

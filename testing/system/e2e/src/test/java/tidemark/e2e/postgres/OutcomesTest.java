@@ -34,6 +34,7 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.testkit.KnownBug;
 
 /** What a client is told of a transaction is what became of it in PostgreSQL. */
+@SharesCluster
 class OutcomesTest {
   private static final String READ = "SELECT n FROM item WHERE id = 1";
   private static final String OTHER = "SELECT n FROM other WHERE id = 1";
@@ -375,22 +376,17 @@ class OutcomesTest {
   void aQueryThatIsPreparedJustAfterAMigrationHasItsNewColumns() throws Exception {
     String sql = OTHER + " AND random() < 2";
     FramedMessage describe = FramedMessage.about('D', 'S', "");
-    Eventually.expect(
-        "a description that the site has kept from before the migration",
-        () -> {
-          fronted.cluster().fault("heal");
-          fronted.direct("ALTER TABLE other ALTER n TYPE int");
-          try (RawClient fresh = new RawClient(fronted.port(Fronted.FAR), "app")) {
-            last(fresh, "SELECT random()");
-            last(fresh, OTHER);
-            List<String> before = fresh.exchange(parse("", sql), describe, FramedMessage.SYNC);
-            fronted.cluster().fault("stall", "eu");
-            fronted.direct("ALTER TABLE other ALTER n TYPE bigint");
-            return before.equals(client.exchange(parse("", sql), describe, FramedMessage.SYNC));
-          }
-        });
-    client.send(bind("", ""), execute("", 0), FramedMessage.SYNC);
-    assertEquals(List.of("0"), answers(client));
+    fronted.direct("ALTER TABLE other ALTER n TYPE int");
+    fronted.settle();
+    fronted.awaitCached(OTHER);
+    try (Gate _ = fronted.gate().holdLog();
+        RawClient earlier = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      earlier.exchange(parse("", sql), describe, FramedMessage.SYNC);
+      fronted.direct("ALTER TABLE other ALTER n TYPE bigint");
+      client.exchange(parse("", sql), describe, FramedMessage.SYNC);
+      client.send(bind("", ""), execute("", 0), FramedMessage.SYNC);
+      assertEquals(List.of("0"), answers(client));
+    }
   }
 
   @KnownBug(failsWith = "expected: <t> but was: <f>")
@@ -594,48 +590,33 @@ class OutcomesTest {
   @Test
   void aStatementThatIsPreparedBeforeTheSiteHearsOfAMigrationTakesTheNewType() throws Exception {
     String sql = countByN("overtaken");
-    Eventually.expect(
-        "an answer from before the migration",
-        () -> {
-          stallWithIntegersIn("overtaken");
-          fronted.direct("ALTER TABLE overtaken ALTER n TYPE numeric");
-          return isAnsweredInSite(sql);
-        });
-    fronted.cluster().fault("heal");
+    try (Gate _ = fronted.gate().holdLog()) {
+      fronted.direct("ALTER TABLE overtaken ALTER n TYPE numeric");
+      assertTrue(isAnsweredInSite(sql), "the answer is from before the migration");
+    }
     last(client, "SELECT random()");
     assertEquals(List.of("0"), answersToAFraction("overtaken"));
   }
 
   @KnownBug(failsWith = "expected: <\\[22P02]> but was: <\\[0]>")
   void aStatementThatIsPreparedJustBeforeAMigrationKeepsTheOldType() throws Exception {
-    fronted.cluster().fault("heal");
     String table = Names.fresh("pursued");
     String sql = countByN(table);
-    Eventually.expect(
-        "an answer that no proof follows",
-        () -> {
-          stallWithIntegersIn(table);
-          // The site lacks this, and so every later proof.
-          fronted.direct("UPDATE other SET n = 0");
-          return isAnsweredInSite(sql);
-        });
-    last(client, "ALTER TABLE %s ALTER n TYPE numeric".formatted(table));
-    client.send(bind("", "by_n", "1.5"), execute("", 0), FramedMessage.SYNC);
-    assertEquals(List.of("22P02"), answers(client));
+    try (Gate _ = fronted.gate().holdLog()) {
+      // The site lacks this, and so every later proof.
+      fronted.direct("UPDATE other SET n = 0");
+      assertTrue(isAnsweredInSite(sql), "no proof follows the answer");
+      last(client, "ALTER TABLE %s ALTER n TYPE numeric".formatted(table));
+      client.send(bind("", "by_n", "1.5"), execute("", 0), FramedMessage.SYNC);
+      assertEquals(List.of("22P02"), answers(client));
+    }
   }
 
   /** Makes the table, and gives a query of it with a parameter. */
   private String countByN(String table) throws Exception {
     last(client, "CREATE TABLE %s (id int PRIMARY KEY, n int)".formatted(table));
-    fronted.awaitLocal("SELECT n FROM %s WHERE id = 1".formatted(table));
+    fronted.awaitCached("SELECT n FROM %s WHERE id = 1".formatted(table));
     return "SELECT count(*) FROM %s WHERE id = 1 AND n = $1".formatted(table);
-  }
-
-  private void stallWithIntegersIn(String table) throws Exception {
-    fronted.cluster().fault("heal");
-    last(client, "ALTER TABLE %s ALTER n TYPE int".formatted(table));
-    fronted.awaitLocal("SELECT n FROM %s WHERE id = 1".formatted(table));
-    fronted.cluster().fault("stall", "eu");
   }
 
   /** Prepares it anew, and runs it without asking for its types. */

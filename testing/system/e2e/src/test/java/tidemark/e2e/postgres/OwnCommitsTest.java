@@ -19,6 +19,7 @@ import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 
 /** A simple query is answered as by PostgreSQL, though home keeps its commits back. */
+@SharesCluster
 class OwnCommitsTest {
   private static final String SCHEMA =
       """

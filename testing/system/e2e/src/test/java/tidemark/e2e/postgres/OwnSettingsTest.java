@@ -25,6 +25,7 @@ import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
 
 /** Tidemark's settings, asked for among statements that are passed through. */
+@SharesCluster
 class OwnSettingsTest {
   private static final String LOCAL = "SELECT n FROM item WHERE id = 1";
   private static final String PASSED = "SELECT 'row' FROM item WHERE random() >= 0";

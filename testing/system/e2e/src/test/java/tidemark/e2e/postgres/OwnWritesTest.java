@@ -30,6 +30,7 @@ import tidemark.passthrough.wire.FramedMessage;
  * PostgreSQL, on twins of its tables, for whose prefix {@code @} stands. {@code -Dseed} chooses the
  * programs, and {@code -Dtransactions} their length.
  */
+@SharesCluster
 class OwnWritesTest {
   private static final int PROGRAMS = 6;
   private static final String SCHEMA =

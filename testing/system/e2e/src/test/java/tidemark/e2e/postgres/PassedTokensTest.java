@@ -29,6 +29,7 @@ import tidemark.harness.Session;
 import tidemark.testkit.KnownBug;
 
 /** Tokens and staleness bounds, when they come and go with statements that are passed through. */
+@SharesCluster
 class PassedTokensTest {
   private static final String READ = "SELECT n FROM item WHERE id = 1";
   private static final String PASSED = READ + " AND random() >= 0";

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Session;
 
+@SharesCluster
 class RefusedReadsTest {
   private static final String METRIC = "tidemark_reads_refused_total";
 

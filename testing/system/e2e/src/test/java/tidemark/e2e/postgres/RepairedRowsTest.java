@@ -14,6 +14,7 @@ import tidemark.harness.Programs;
 import tidemark.harness.Session;
 
 /** Repairs and bulk changes reach a site as differences from the rows that it holds. */
+@SharesCluster
 class RepairedRowsTest {
   private static final String SCHEMA =
       """

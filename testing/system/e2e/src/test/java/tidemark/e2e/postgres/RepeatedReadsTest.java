@@ -25,6 +25,7 @@ import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.FramedMessage;
 
 /** A prepared read that the site has answered many times still notices whatever has changed. */
+@SharesCluster
 class RepeatedReadsTest {
   private static Fronted fronted;
 

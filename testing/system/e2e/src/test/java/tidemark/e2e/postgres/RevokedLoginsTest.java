@@ -20,6 +20,7 @@ import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 
 /** Which sessions end when a role loses its login, and which must not. */
+@SharesCluster
 class RevokedLoginsTest {
   private static final String READ = "SELECT n FROM item WHERE id = 1";
   private static final String WRITE = "UPDATE item SET n = n + 1 WHERE id = 1 RETURNING n";

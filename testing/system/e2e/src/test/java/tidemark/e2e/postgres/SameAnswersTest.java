@@ -37,6 +37,7 @@ import tidemark.passthrough.wire.FramedMessage;
  * Has one conversation with PostgreSQL and again with a far site, and demands the same bytes. The
  * pool has two connections, and strangers take both whenever the session lets go of its own.
  */
+@SharesCluster
 class SameAnswersTest {
   private static final String SCHEMA =
       """

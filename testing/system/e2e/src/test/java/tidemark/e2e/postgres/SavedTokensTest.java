@@ -24,6 +24,7 @@ import tidemark.harness.Session;
  * Random requests through the Java client. A saved token covers all that its user has seen or
  * handed in, so no read with it may show a counter that is lower.
  */
+@SharesCluster
 class SavedTokensTest {
   private static final String READ = "SELECT n FROM counter WHERE id = 1";
   private static final String ADD = "UPDATE counter SET n = n + 1 WHERE id = 1 RETURNING n";

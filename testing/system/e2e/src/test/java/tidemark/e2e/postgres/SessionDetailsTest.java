@@ -28,6 +28,7 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.testkit.KnownBug;
 
 /** What a session has seen, set and prepared holds in the site as it does in PostgreSQL. */
+@SharesCluster
 class SessionDetailsTest {
   private static final int TRIES = 10;
 

@@ -20,6 +20,7 @@ import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
 
 /** Sessions share one connection to PostgreSQL, and none can tell. */
+@SharesCluster
 class SessionStateTest {
   /** Is passed through, and so has the one connection go to another session. */
   private static final String ELSEWHERE = " FROM pg_sleep(0)";

@@ -43,6 +43,7 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.testkit.KnownBug;
 
 /** What Tidemark adds to PostgreSQL's sessions, and what it does when things fail. */
+@SharesCluster
 class SessionsTest {
   private static final int POOL_SIZE = 4;
   private static final String NAME = "SELECT name FROM item WHERE id = 1";

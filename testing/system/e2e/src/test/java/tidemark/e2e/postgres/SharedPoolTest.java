@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.testkit.KnownBug;
 
 /** One role's limits and defaults keep no other session from the pool. */
+@SharesCluster
 class SharedPoolTest {
   private static final String ELSEWHERE = " FROM pg_sleep(0)";
   private static final String HOLD = "BEGIN; SELECT 1" + ELSEWHERE;
@@ -90,7 +91,7 @@ class SharedPoolTest {
     assertEquals("1", ask(holder, HOLD));
     RawClient waiter = open("queued");
     waiter.send(RawClient.query(HOLD));
-    Thread.sleep(200);
+    fronted.awaitQueued(1);
     ask(holder, "COMMIT");
     assertEquals("1", RawClient.valuesIn(waiter.until("Z")));
   }

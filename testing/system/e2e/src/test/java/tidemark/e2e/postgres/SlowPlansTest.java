@@ -17,6 +17,7 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.testkit.LiveObjects;
 
 /** What becomes of statements that cost a site much. */
+@SharesCluster
 class SlowPlansTest {
   private static final int ROUNDS = 5;
   private static final int MANY = 1_000;

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.harness.Eventually;
 
 /** With {@code tidemark.login_staleness}, a login waits for no round trip. */
+@SharesCluster
 class StaleLoginsTest {
   private static final String SETTING = "tidemark.login_staleness";
   private static final String SCHEMA =

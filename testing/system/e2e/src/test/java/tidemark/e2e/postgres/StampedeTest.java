@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 
+@SharesCluster
 class StampedeTest {
   private static final int CONNECTIONS = 40;
 

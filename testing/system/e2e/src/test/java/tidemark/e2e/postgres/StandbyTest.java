@@ -52,6 +52,7 @@ import tidemark.testkit.Manual;
 import tidemark.testkit.Postgres;
 
 /** A far site with a hot standby of its own, whose every answer is held against the primary's. */
+@SharesCluster
 class StandbyTest {
   /** No answer to these can be kept. */
   private static final String MOVES = "SELECT sum(moves) FROM account WHERE random() < 2";

@@ -27,6 +27,7 @@ import tidemark.harness.Programs;
 import tidemark.harness.Session;
 
 /** PostgreSQL or home stops for longer than a statement's five seconds. */
+@SharesCluster
 class StopsTest {
   private static final String READ = "SELECT v, at FROM item WHERE id = 1";
 

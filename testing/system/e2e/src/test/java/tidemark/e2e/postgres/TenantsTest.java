@@ -25,6 +25,7 @@ import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
 
 /** However a session chooses its tenant, the site shows it the rows that PostgreSQL would. */
+@SharesCluster
 class TenantsTest {
   private static final String READ = "SELECT tenant FROM doc";
   private static final String SCHEMA =

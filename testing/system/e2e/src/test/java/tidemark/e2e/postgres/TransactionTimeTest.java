@@ -20,6 +20,7 @@ import tidemark.passthrough.wire.FramedMessage;
 /**
  * A site answers by the clock inside a transaction only if no time that it may get would differ.
  */
+@SharesCluster
 class TransactionTimeTest {
   private static final String SCHEMA =
       """

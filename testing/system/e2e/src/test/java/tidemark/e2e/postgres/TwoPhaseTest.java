@@ -14,6 +14,7 @@ import tidemark.harness.Session;
 import tidemark.testkit.KnownBug;
 
 /** Prepared transactions of a session that has lost the pool's one connection since its insert. */
+@SharesCluster
 class TwoPhaseTest {
   private static Fronted fronted;
 
