@@ -2,6 +2,8 @@ package tidemark.e2e;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -9,6 +11,14 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -47,6 +57,10 @@ class ArchitectureTest {
               "java\\.util\\.concurrent\\.(ThreadLocalRandom|Executors|ForkJoinPool)\\..*",
               "java\\.lang\\.Object\\.wait\\(.*",
               "java\\.lang\\.Thread\\..*"));
+
+  private static final Path ROOT = Path.of("../../..");
+  private static final Pattern MODULE = Pattern.compile("<module>(.+)</module>");
+  private static final Pattern SLEEP = Pattern.compile("\\b(sleep|parkNanos)\\(");
 
   @Test
   void modulesFormNoCycle() {
@@ -135,6 +149,40 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .resideInAnyPackage("io.netty..", "java.net..", "java.nio.file..", "java.nio.channels..")
         .check(PRODUCT);
+  }
+
+  /** A sleep that stands for an event is too short on some machine. Wait for the event instead. */
+  @Test
+  void noTestSleepsButThoseOnAListThatMayOnlyShrink() throws IOException {
+    Properties allowed = new Properties();
+    try (InputStream list = ArchitectureTest.class.getResourceAsStream("/sleeps.properties")) {
+      allowed.load(list);
+    }
+    List<String> offenders = new ArrayList<>();
+    for (Path source : testSources()) {
+      long sleeps = SLEEP.matcher(Files.readString(source)).results().count();
+      String name = source.toString().replaceFirst(".*/java/tidemark/(.*)[.]java", "$1");
+      if (sleeps > Long.parseLong(allowed.getProperty(name, "0"))) {
+        offenders.add(name + "=" + sleeps);
+      }
+    }
+    assertEquals(List.of(), offenders, "these sleep more often than sleeps.properties allows");
+  }
+
+  /** Those of all modules, without the benchmarks. */
+  private static List<Path> testSources() throws IOException {
+    List<Path> sources = new ArrayList<>();
+    Matcher module = MODULE.matcher(Files.readString(ROOT.resolve("pom.xml")));
+    while (module.find()) {
+      Path tests = ROOT.resolve(module.group(1)).resolve("src/test/java");
+      if (Files.exists(tests)) {
+        try (Stream<Path> files = Files.walk(tests)) {
+          files.filter(file -> file.toString().matches(".*(?<!Benchmark)[.]java")).forEach(sources::add);
+        }
+      }
+    }
+    assertFalse(sources.isEmpty(), "no tests were found");
+    return sources;
   }
 
   private static String[] packages(String modules) {

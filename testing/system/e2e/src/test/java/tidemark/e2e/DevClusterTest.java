@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.core.Keys;
 import tidemark.harness.DevCluster;
@@ -20,6 +21,7 @@ import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
 import tidemark.harness.Session;
 
+@ExtendWith(SharedCluster.class)
 class DevClusterTest {
   private static final String[] HOME_ONLY = {"--sites=", "--nodes=1", "--empty"};
 

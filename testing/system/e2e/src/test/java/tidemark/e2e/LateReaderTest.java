@@ -13,8 +13,10 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 
 /** Short replies go straight to the socket until it is full, and then through a queue. */
+@ExtendWith(SharedCluster.class)
 class LateReaderTest {
   private static final int REQUESTS = 800;
   private static final int REPLY_BYTES = 12_000;

@@ -3,10 +3,12 @@ package tidemark.e2e;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 
+@ExtendWith(SharedCluster.class)
 class QueriesViewTest {
   private static final String CALLS =
       "SELECT kind, calls FROM tidemark.queries WHERE query LIKE ? ORDER BY kind";

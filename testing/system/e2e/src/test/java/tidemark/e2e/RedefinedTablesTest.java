@@ -13,11 +13,13 @@ import java.sql.Types;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.postgresql.PGConnection;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Session;
 
 /** A far site uses a table in the 125 ms before the log tells it that the table was made anew. */
+@ExtendWith(SharedCluster.class)
 class RedefinedTablesTest {
   private static final String NOON = "'2027-03-01 12:30'";
 

@@ -13,10 +13,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 
+@ExtendWith(SharedCluster.class)
 class RollingRestartTest {
   private static final int CLIENTS = 4;
   private static final List<String> SITE = List.of("eu-1", "eu-2");

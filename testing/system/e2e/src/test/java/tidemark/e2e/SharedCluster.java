@@ -4,15 +4,30 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 
-/** One cluster for the tests that leave it as they found it. It stops with the JVM. */
-final class SharedCluster {
+/**
+ * One cluster for those tests of a class that leave it as they found it. As an extension of that
+ * class, it stops the cluster before the class gives its cores to another.
+ */
+final class SharedCluster implements AfterAllCallback {
   private static @Nullable DevCluster cluster;
 
-  private SharedCluster() {}
+  @Override
+  public void afterAll(ExtensionContext context) {
+    stop();
+  }
+
+  private static synchronized void stop() {
+    if (cluster != null) {
+      cluster.close();
+      cluster = null;
+    }
+  }
 
   /** Sites home, eu (two nodes) and ap, with the sample data. */
   static synchronized DevCluster get() throws IOException, InterruptedException {

@@ -17,11 +17,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 
 /** Ways in which other caches have been reported to serve stale results. */
+@ExtendWith(SharedCluster.class)
 class StaleResultTrapsTest {
   private static final String PRICE = "SELECT price FROM fare WHERE id = 1";
   private static final Duration STALENESS_BOUND = Duration.ofSeconds(2);

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import tidemark.core.Keys;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
@@ -16,6 +17,7 @@ import tidemark.harness.Session;
 import tidemark.harness.StatusPage;
 
 /** The status page, in a real browser. */
+@ExtendWith(SharedCluster.class)
 class StatusPageTest {
   private static final String MARKUP = "<img src=x id=injected>";
   private static final String SECRET = "hunter2";

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.cli.dev.ClusterFile;
 import tidemark.harness.DevCluster;
@@ -27,6 +28,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A write's token, carried to another site, by each of the ways in. */
+@ExtendWith(SharedCluster.class)
 class TokensTest {
   private static DevCluster cluster;
 
