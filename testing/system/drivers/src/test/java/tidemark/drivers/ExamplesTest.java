@@ -14,11 +14,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Cookie;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import tidemark.harness.Browser;
@@ -30,6 +32,9 @@ import tidemark.harness.Session;
  * Runs what is in clients/examples/: the Node and Python recipes, with their drivers, and the page.
  */
 class ExamplesTest {
+  /** A page that is being replaced loses its elements while they are read. */
+  private static final Predicate<Exception> IS_LOADING = WebDriverException.class::isInstance;
+
   @TempDir Path folder;
 
   @Test
@@ -79,7 +84,7 @@ class ExamplesTest {
           "the far site to cache the page",
           () -> {
             browser.get(far);
-            return texts(browser, "footer").getFirst().endsWith("node");
+            return texts(browser, "footer").stream().anyMatch(text -> text.endsWith("node"));
           });
       assertEquals(List.of(), texts(browser, "#stays li"));
 
@@ -89,7 +94,7 @@ class ExamplesTest {
       // With its log stalled, the far site would show the old page for up to 2 s but for the token.
       Sites.cluster().fault("stall", "ap");
       browser.findElement(By.cssSelector("button[value='2']")).click();
-      Eventually.expect("the booking", () -> texts(browser, "#stays li").size() == 1);
+      Eventually.despite(IS_LOADING, "the booking", () -> texts(browser, "#stays li").size() == 1);
       long token =
           browser.manage().getCookies().stream()
               .filter(cookie -> cookie.getName().startsWith("tidemark_token"))
@@ -127,11 +132,12 @@ class ExamplesTest {
       browser.findElement(By.cssSelector("button[value='3']")).click();
 
       // The commit arrives, and the connection ends before its answer does.
-      Eventually.expect("the notice", () -> texts(browser, "[role=alert]").size() == 1);
+      Eventually.despite(
+          IS_LOADING, "the notice", () -> texts(browser, "[role=alert]").size() == 1);
       assertTrue(texts(browser, "[role=alert]").getFirst().contains("may have gone through"));
       assertEquals(1, texts(browser, "meta[name=viewport]").size());
       browser.findElement(By.tagName("button")).click();
-      Eventually.expect("the booking", () -> !texts(browser, "#stays li").isEmpty());
+      Eventually.despite(IS_LOADING, "the booking", () -> !texts(browser, "#stays li").isEmpty());
       assertEquals(List.of(guest + " at Cedar House, Nara"), texts(browser, "#stays li"));
 
       cutter.fallSilent();

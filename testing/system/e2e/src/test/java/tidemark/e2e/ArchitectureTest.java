@@ -177,7 +177,9 @@ class ArchitectureTest {
       Path tests = ROOT.resolve(module.group(1)).resolve("src/test/java");
       if (Files.exists(tests)) {
         try (Stream<Path> files = Files.walk(tests)) {
-          files.filter(file -> file.toString().matches(".*(?<!Benchmark)[.]java")).forEach(sources::add);
+          files
+              .filter(file -> file.toString().matches(".*(?<!Benchmark)[.]java"))
+              .forEach(sources::add);
         }
       }
     }

@@ -12,8 +12,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Programs;
+import tidemark.testkit.Deadline;
 import tidemark.testkit.Postgres;
 
+@Deadline
 class FaultCheckTest {
   private static final List<String> USUAL = List.of("kill-leader", "pause-relay", "cut-site");
 

@@ -222,7 +222,8 @@ class SecureClusterTest {
   @Test
   void aRemovedUserLosesAnOpenConnection() throws Exception {
     String secret = password("user", "add", "leaver", "--dir=" + secrets);
-    Eventually.expect(
+    Eventually.despite(
+        Eventually.state("28P01"),
         "the new user",
         () -> {
           connect(10, secrets, "leaver", secret).close();

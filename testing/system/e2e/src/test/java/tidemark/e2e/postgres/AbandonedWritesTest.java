@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.testkit.Deadline;
 import tidemark.testkit.KnownBug;
 
 /** A write that has been given up does not start, and stops if it has. */
@@ -178,6 +179,7 @@ class AbandonedWritesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", "BEGIN; UPDATE t SET v = 'old' WHERE id = 2"})
+  @Deadline
   void aWriteThatAStoppedServerProcessCannotStartGetsAnError(String earlier) throws Exception {
     // A stall of home's own may happen to give an error too.
     for (int tries = 0; tries < 3; tries++) {
@@ -186,12 +188,14 @@ class AbandonedWritesTest {
   }
 
   @Test
+  @Deadline
   void aWriteThatEndsWithAFlushGetsAnErrorIfItsProcessIsStopped() throws Exception {
     assertAnsweredInATransaction(
         parse("", "UPDATE t SET v = 'old'"), bind("", ""), execute("", 0), FramedMessage.FLUSH);
   }
 
   @Test
+  @Deadline
   void aStoppedBackendsWriteGetsAnErrorWhileIdleConnectionsFillThePool() throws Exception {
     for (RawClient other : openTransactions(POOL_SIZE)) {
       other.run("COMMIT");
@@ -201,6 +205,7 @@ class AbandonedWritesTest {
   }
 
   @Test
+  @Deadline
   void aStoppedBackendsWriteGetsAnErrorWhileOpenTransactionsFillThePool() throws Exception {
     // A stall of home's own may happen to give an error too.
     for (int tries = 0; tries < 3; tries++) {
@@ -248,6 +253,7 @@ class AbandonedWritesTest {
   }
 
   @Test
+  @Deadline
   void aStoppedBackendsWriteGetsAnErrorThoughItsRoleCannotLogIn() throws Exception {
     for (int tries = 0; tries < 3; tries++) {
       assertAnsweredWithoutALogin("");
@@ -255,6 +261,7 @@ class AbandonedWritesTest {
   }
 
   @KnownBug(failsWith = "no answer in time")
+  @Deadline
   void aStoppedBackendsWriteInATransactionGetsAnErrorThoughItsRoleCannotLogIn() throws Exception {
     for (int tries = 0; tries < TRIES_PAST_STALLS; tries++) {
       assertAnsweredWithoutALogin("BEGIN; UPDATE t SET v = 'old' WHERE id = 2");
@@ -277,6 +284,7 @@ class AbandonedWritesTest {
   }
 
   @KnownBug(failsWith = "no answer in time")
+  @Deadline
   void aWriteWhoseProcessIsStoppedAfterItHasStartedGetsAnError() throws Exception {
     for (int tries = 0; tries < TRIES_PAST_STALLS; tries++) {
       awaitHome();

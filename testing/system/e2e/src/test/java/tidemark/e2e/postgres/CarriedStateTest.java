@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.testkit.Deadline;
 import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
@@ -448,6 +449,7 @@ class CarriedStateTest {
   }
 
   @Test
+  @Deadline
   void aWritesTimeoutCountsItsWaitForTheConnection() throws Exception {
     try (RawClient client = connect()) {
       runEach(client, "SET statement_timeout = '4s'");
@@ -456,6 +458,7 @@ class CarriedStateTest {
   }
 
   @KnownBug(failsWith = "expected: <57014>")
+  @Deadline
   void theTimeoutOfABatchsFirstWriteCountsItsWaitForTheConnection() throws Exception {
     try (RawClient client = connect()) {
       runEach(client, "SET statement_timeout = '4s'");

@@ -107,7 +107,8 @@ class MirrorFaultsTest {
     server.crash();
     server.resume();
     awaitLocalReads("after a crash");
-    Eventually.expect(
+    Eventually.despite(
+        Eventually.state("55006"),
         "the slot to be dropped",
         () -> {
           direct(

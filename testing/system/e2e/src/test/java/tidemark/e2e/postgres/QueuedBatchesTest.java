@@ -11,8 +11,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.testkit.Deadline;
 
 /** A batch of the extended protocol has waited for the pool's only connection. */
+@Deadline
 class QueuedBatchesTest {
   /** It is shorter than the timeout, and longer than what the queue leaves of that. */
   private static final String SLOW = "INSERT INTO item SELECT 1 FROM pg_sleep(9.5)";

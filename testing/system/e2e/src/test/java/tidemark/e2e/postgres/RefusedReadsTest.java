@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Session;
+import tidemark.testkit.Deadline;
 
 @SharesCluster
 class RefusedReadsTest {
@@ -38,6 +39,7 @@ class RefusedReadsTest {
 
   /** A bulk update stalls the stream in the same way, but for a time that a test cannot choose. */
   @Test
+  @Deadline
   void aShortStallRefusesNoReadThoughAllConnectionsReadAtOnce() throws Exception {
     String count = "SELECT count(*) FROM quiet";
     fronted.awaitLocal(count);

@@ -40,6 +40,7 @@ import org.postgresql.util.PSQLException;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.testkit.Deadline;
 import tidemark.testkit.KnownBug;
 
 /** What Tidemark adds to PostgreSQL's sessions, and what it does when things fail. */
@@ -498,6 +499,7 @@ class SessionsTest {
   }
 
   @Test
+  @Deadline
   void theWaitForHomeCountsAgainstTheWaitForAConnection() throws Exception {
     String insert = "INSERT INTO event (what) VALUES ('late')";
     List<Session> holders = new ArrayList<>();

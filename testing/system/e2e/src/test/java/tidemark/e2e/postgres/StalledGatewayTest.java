@@ -11,10 +11,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
+import tidemark.testkit.Deadline;
 import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** The other home nodes end the server processes of one that has stalled. */
+@Deadline
 class StalledGatewayTest {
   private static final String NODE = "db-2";
 

@@ -46,6 +46,7 @@ import tidemark.e2e.AlertsTest;
 import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.testkit.Deadline;
 import tidemark.testkit.FreePorts;
 import tidemark.testkit.KnownBug;
 import tidemark.testkit.Manual;
@@ -392,6 +393,7 @@ class StandbyTest {
   }
 
   @Test
+  @Deadline
   void aBackendThatIsPausedInANewQueryCostsATrip() throws Exception {
     String sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
     int pausedAsTheyRan = 0;

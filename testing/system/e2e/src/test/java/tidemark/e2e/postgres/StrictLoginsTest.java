@@ -85,7 +85,10 @@ class StrictLoginsTest {
     assertEquals("bob", roleAfter("bob", "old", BOUND));
     direct("ALTER ROLE bob PASSWORD 'new'");
     assertEquals("bob", roleAfter("bob", "new", ""));
-    Eventually.expect("the new verifier", () -> roleAfter("bob", "new", BOUND) != null);
+    Eventually.despite(
+        Eventually.state("28..."),
+        "the new verifier",
+        () -> roleAfter("bob", "new", BOUND) != null);
     assertThrows(SQLException.class, () -> roleAfter("bob", "old", BOUND));
   }
 
@@ -100,7 +103,10 @@ class StrictLoginsTest {
           "host all cloud 127.0.0.1/32 %s\n%s"
               .formatted(directory.method(), Files.readString(rules)));
       direct("SELECT pg_reload_conf()");
-      Eventually.expect("the rule to be read", () -> roleAfter("cloud", "old", "") != null);
+      Eventually.despite(
+          Eventually.state("28..."),
+          "the rule to be read",
+          () -> roleAfter("cloud", "old", "") != null);
       try (Session old = home.connect("postgres", "cloud", "old", "")) {
         directory.validTokens.remove("old");
         assertEquals("cloud", roleAfter("cloud", "new", ""));

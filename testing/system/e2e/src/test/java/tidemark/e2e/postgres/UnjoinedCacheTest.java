@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tidemark.core.Scheduler;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
+import tidemark.testkit.Deadline;
 
 /** A cache that starts while the mirror cannot follow, and so cannot join the log. */
 class UnjoinedCacheTest {
@@ -73,6 +74,7 @@ class UnjoinedCacheTest {
 
   /** Four reads that stay at PostgreSQL begin a respite, which holds others back for 3 s. */
   @Test
+  @Deadline
   void nothingWaitsForASiteThatHasNoCatalog() throws Exception {
     List<RawClient> clients = new ArrayList<>();
     try {
