@@ -94,6 +94,7 @@
             <configuration>
               <groups>deadline</groups>
               <forkCount>0.125C</forkCount>
+              <runOrderStatisticsFileChecksum>deadlines</runOrderStatisticsFileChecksum>
               <reportNameSuffix>deadlines</reportNameSuffix>
               <systemPropertyVariables>
                 <tidemark.test.cores>8</tidemark.test.cores>

@@ -109,7 +109,7 @@ class ArchitectureTest {
     "cache, core sql log results origin net protocol rows disk",
     "forward, core net transport passthrough",
     "standby, core sql origin net passthrough postgres.connect postgres.catalog gateway",
-    "frontend, core sql results origin net passthrough",
+    "frontend, core sql log results origin net passthrough",
     "node, core sql log results origin net protocol transport feed home store postgres rows disk cache standby frontend forward gateway"
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String below) {
