@@ -58,6 +58,7 @@ model, which had not written the code in question.
 - [Why the fault check missed late writes, and what it judges now](judging-the-order-of-writes.md)
 - [Lost commits that no node can tell from an ordinary day](what-no-node-can-tell.md)
 - [Cancelling and terminating by the process id of a login](signals-by-a-logins-id.md)
+- [A range of timestamps for each history of the built-in database](ranges-of-timestamps.md)
 - [Whose fault a known issue is](whose-fault-it-is.md)
 - [Permits: how home knows that a site still wants a statement](permits.md)
 - [Keeping transactions in the site](transactions-in-the-site.md)

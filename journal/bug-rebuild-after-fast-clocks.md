@@ -16,3 +16,5 @@ Only tokens that name their history would tell, and clients compare tokens as nu
 A copy of the folder that does not keep its files' times is in the same case. [`restore` now does the same](bug-restore-after-fast-clocks.md).
 
 **Tests.** In `ClusterIdentityTest`, `aRebuildLosesTheTokensOfClocksThatWereAhead` and `aRestartKeepsTheTimeOfTheLastEntry` failed before. `aRebuildLosesTheTokensOfClocksThatWentAheadAfterTheSurvivorsLastEntry` is expected to fail.
+
+**Later.** It had a fix after all: [a range of timestamps for each history](ranges-of-timestamps.md), which replaces this one.

@@ -30,6 +30,7 @@ a moved address, an abandoned home, and most of the built-in database's folders 
 | A machine wakes with both clocks stopped. | It was frozen for a minute, with a proof of 10 ms of age in its memory. | It was never frozen. Memory, clocks and inbox are equal, and a read must be answered with no round trip. |
 | A cache shows the old log after home is resumed from a snapshot. | Home was put back just after it sent the cache's newest proof. | Home runs on, and its next proof is on the way. The cache has had the same packets. |
 | The built-in database stops if one replica is down and another crashes. | The two committed without the survivor, and the one that returns has had its disk put back to before that. Going on loses the commit. | It merely crashed, and nothing was committed. Its disk and the survivor's state are equal in both, so it must wait in both. |
+| A second restore of one backup lets the first one's tokens pass. | The backup was restored, that database's clock went a day ahead, and its folders are lost. | The backup has never been restored. It has the same bytes, and the clock shows the same time, so the new history begins at the same timestamp. |
 | `now()` is the time of the first statement in PostgreSQL. | After `BEGIN` the client will write. PostgreSQL fixes the time as it receives `BEGIN`, and nothing can set it, so that must be sent at once. | After `BEGIN` the client only reads, and is promised that PostgreSQL is not involved. The site has had the same five bytes. |
 | A lost key reads and lies. | A thief has the key. | Its owner has it. The key is all that a node shows, so the handshakes are equal until the operator shuts it out. |
 | Without a token, a read misses a write for 2 s when both its site and home are split. | A write was confirmed through a cache and a home node that are both cut off from the reader. | Those two are dead, and nothing was written. The reader has had the same packets, its proof is young, and it must answer. |

@@ -2,6 +2,7 @@ package tidemark.feed;
 
 import java.util.Arrays;
 import java.util.UUID;
+import tidemark.origin.TimestampRanges;
 import tidemark.protocol.Feed;
 import tidemark.protocol.Floor;
 import tidemark.protocol.HomeTime;
@@ -63,7 +64,8 @@ record Proofs(
     long provedMicros = homeMicros(elapsedNanos);
     long earliest = Long.MAX_VALUE;
     for (int at = 0; at < closedTs.length; at++) {
-      long micros = Math.max(closedTs[at], wallMicros[at]) + (elapsedNanos - leftNanos[at]) / 1000;
+      long arrivedTs = TimestampRanges.at(wallMicros[at], closedTs[at]);
+      long micros = Math.max(closedTs[at], arrivedTs) + (elapsedNanos - leftNanos[at]) / 1000;
       // One that gives less is from before a clock jumped.
       if (micros >= provedMicros && sentNanos[at] >= leaptNanos) {
         earliest = Math.min(earliest, micros);

@@ -2,6 +2,7 @@ package tidemark.protocol;
 
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.origin.TimestampRanges;
 
 /** One moment in the built-in database, by its timestamps and by its leader's wall clock. */
 public record HomeTime(long ts, long wallMicros) {
@@ -12,7 +13,10 @@ public record HomeTime(long ts, long wallMicros) {
    * clock takes over. But they stay ahead for hours after a clock that was far ahead is put right.
    */
   public long nowMicros() {
-    return ts - wallMicros > MAX_LEAD_MICROS ? wallMicros : ts;
+    long micros = TimestampRanges.timeOf(ts);
+    return micros - wallMicros > MAX_LEAD_MICROS || wallMicros > TimestampRanges.LAST_TIME
+        ? wallMicros
+        : micros;
   }
 
   public HomeTime plus(long micros) {

@@ -173,8 +173,8 @@ public final class DiskDatabase implements HomeStore {
 
   /**
    * Makes a replica's directory from a backup. The other replicas are restored from the same one,
-   * or empty. When they start they begin a new history, above both {@code aboveTs} and the time
-   * then.
+   * or empty. When they start they begin a new history, in the range of timestamps after those of
+   * the backup and of {@code aboveTs}.
    */
   public static void restore(Path backup, Path directory, long aboveTs) throws IOException {
     try {

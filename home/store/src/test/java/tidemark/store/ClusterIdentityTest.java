@@ -17,8 +17,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +48,7 @@ import tidemark.origin.Database;
 import tidemark.origin.Epochs;
 import tidemark.origin.History;
 import tidemark.origin.LogMark;
+import tidemark.origin.TimestampRanges;
 import tidemark.origin.Write;
 import tidemark.store.files.Backups;
 import tidemark.store.files.DataDirectory;
@@ -414,87 +413,67 @@ class ClusterIdentityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void entriesThatWereNeverAppliedAreAheadOnlyIfTheyWereWhenLogged(boolean wereAhead)
+  @ValueSource(longs = {1, 50 * 365, 1_000 * 365})
+  void aRebuildLosesTheTokensOfClocksThatWentAheadAfterTheSurvivorsLastEntry(long days)
       throws IOException {
-    startWithARow();
-    cluster.stop("db-1");
-    DataDirectory directory = new DataDirectory(cluster.directory("db-1"));
-    Path mark = directory.group().resolve("applied");
-    byte[] earlier = Files.readAllBytes(mark);
-    Instant marked = Instant.now();
-    cluster.start("db-1");
-    DiskCluster.eventually(() -> Instant.now().isAfter(marked.plusSeconds(3)) ? 1 : null);
-    long last = cluster.run("INSERT INTO t VALUES (2, 'last')");
-    assertAllHave(last, "first;last");
-    cluster.stopAll();
-    // As if it had died while replaying, with the later entries only in its log.
-    Files.setLastModifiedTime(Files.write(mark, earlier), FileTime.from(marked));
-    FileUtils.deleteFully(directory.state());
-    if (wereAhead) {
-      for (Path file : DataDirectory.list(directory.log())) {
-        Files.setLastModifiedTime(file, FileTime.from(marked));
-      }
-    }
-
-    DiskDatabase.rebuild(directory.root(), 0);
-    list(1);
-    cluster.startAll();
-    long next = cluster.run("INSERT INTO t VALUES (3, 'new')");
-    assertEquals(wereAhead, next > last + TimeUnit.HOURS.toMicros(1), "tokens jump by an hour");
+    long keptTs = startWithARow();
+    assertRebuildLoses(TimestampRanges.at(keptTs + TimeUnit.DAYS.toMicros(days), keptTs));
+    assertFalse(history("db-1").hasLost(keptTs));
   }
 
   @Test
-  void aRebuildLosesTheTokensOfClocksThatWereAhead() throws IOException {
-    long aheadTs = 1_000 * System.currentTimeMillis() + TimeUnit.DAYS.toMicros(1);
-    DiskDatabase.restore(backUpARow(), cluster.directory("db-1"), aheadTs);
+  void aRebuildLosesTheTokensOfAHistoryThatWasItselfRestored() throws IOException {
+    DiskDatabase.restore(backUpARow(), cluster.directory("db-1"), 0);
     cluster.startAll();
     assertAllHave(cluster.run("UPDATE t SET v = v"), "first");
     cluster.stop("db-1");
-    assertRebuildLoses(cluster.run("INSERT INTO t VALUES (2, 'lost')"));
-  }
-
-  @KnownBug(failsWith = "a lost commit's token passes")
-  void aRebuildLosesTheTokensOfClocksThatWentAheadAfterTheSurvivorsLastEntry() throws IOException {
-    assertRebuildLoses(startWithARow() + TimeUnit.DAYS.toMicros(1));
+    assertRebuildLoses(cluster.run("INSERT INTO t VALUES (2, 'lost')") + TimeUnit.DAYS.toMicros(1));
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aRestoreLosesTheTokensOfClocksThatWereAhead(boolean isStillAhead) throws IOException {
-    Duration age = Duration.ofDays(isStillAhead ? 0 : 3);
-    long leadMicros = TimeUnit.DAYS.toMicros(isStillAhead ? 1 : 0);
-    DiskDatabase.restore(
-        backUpARow(), cluster.directory("db-1"), 1_000 * System.currentTimeMillis() + leadMicros);
-    list(1);
-    cluster.startAll();
-    Path backup = root.resolve("ahead");
-    cluster.backUp("db-1", cluster.run("UPDATE t SET v = v"), backup);
-    long lost = cluster.run("INSERT INTO t VALUES (2, 'lost')");
-    cluster.stopAll();
-    if (!isStillAhead) {
-      // As if the clock had been that far behind the timestamps, which have gone on since.
-      Files.writeString(backup.resolve("TIME"), Instant.now().minus(age) + "\n");
+  void aRestoreLosesTheTokensOfClocksThatWentAheadAfterItsBackup(boolean hasFileOfTime)
+      throws IOException {
+    Path backup = backUpARow();
+    if (hasFileOfTime) {
+      // An earlier release wrote it.
+      Files.writeString(backup.resolve("TIME"), Instant.now() + "\n");
     }
-    FileUtils.deleteFully(cluster.directory("db-1"));
-    DiskDatabase.restore(backup, cluster.directory("db-1"), 0);
-    cluster.startAll();
-    cluster.run("INSERT INTO t VALUES (3, 'new')");
-    assertTrue(
-        history("db-1").hasLost(lost + TimeUnit.MICROSECONDS.convert(age.plusMinutes(1))),
-        "a lost commit's token passes");
+    long lostTs = 1_000 * System.currentTimeMillis() + TimeUnit.DAYS.toMicros(1);
+    restoreAlone(backup, 0);
+    assertTrue(history("db-1").hasLost(lostTs), "a lost commit's token passes");
   }
 
   @Test
-  void aRestartKeepsTheTimeOfTheLastEntry() throws IOException {
-    startWithARow();
+  void aSecondRestoreOfOneBackupLosesTheTokensOfTheFirst() throws IOException {
+    Path backup = backUpARow();
+    long firstTs = restoreAlone(backup, 0);
+    long secondTs = restoreAlone(backup, 0);
+    assertTrue(history("db-1").hasLost(firstTs));
+    restoreAlone(backup, secondTs);
+    assertTrue(history("db-1").hasLost(secondTs + TimeUnit.DAYS.toMicros(1)));
+  }
+
+  @Test
+  void timestampsFollowTheClockAfterARestoreAndARestart() throws IOException {
+    long firstTs = restoreAlone(backUpARow(), 0);
     cluster.stopAll();
-    DataDirectory directory = new DataDirectory(cluster.directory("db-1"));
-    Files.setLastModifiedTime(directory.group().resolve("applied"), FileTime.from(Instant.EPOCH));
-    cluster.start("db-1");
-    cluster.stop("db-1");
-    assertEquals(
-        Instant.EPOCH, Files.getLastModifiedTime(directory.group().resolve("applied")).toInstant());
+    long beforeMicros = 1_000 * System.currentTimeMillis();
+    cluster.startAll();
+    long ts = cluster.run("UPDATE t SET v = v");
+    long micros = TimestampRanges.timeOf(ts);
+    assertTrue(beforeMicros <= micros && micros <= 1_000 * (System.currentTimeMillis() + 1));
+    assertTrue(history("db-1").hasLost(TimestampRanges.at(beforeMicros, firstTs)), "it is skipped");
+  }
+
+  /** Gives the timestamp of the new history's first write. */
+  private long restoreAlone(Path backup, long aboveTs) throws IOException {
+    cluster.stopAll();
+    FileUtils.deleteFully(cluster.directory("db-1"));
+    DiskDatabase.restore(backup, cluster.directory("db-1"), aboveTs);
+    list(1);
+    cluster.startAll();
+    return cluster.run("INSERT INTO t VALUES (2, 'new')");
   }
 
   private void assertRebuildLoses(long token) throws IOException {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tidemark.origin.TimestampRanges;
 import tidemark.store.raft.Backup;
 
 /** Asks a running replica for a copy of its data. */
@@ -42,7 +43,8 @@ final class BackupCommand implements Callable<Integer> {
             "database replica",
             List.of("backup"),
             files -> Backup.save(files, dataDir, target));
-    Instant time = Instant.EPOCH.plus(Long.parseLong(timestamp), ChronoUnit.MICROS);
+    Instant time =
+        Instant.EPOCH.plus(TimestampRanges.timeOf(Long.parseLong(timestamp)), ChronoUnit.MICROS);
     System.out.printf("backed up to %s, as of timestamp %s (%s)%n", target, timestamp, time);
     return 0;
   }

@@ -1,8 +1,7 @@
 package tidemark.cli;
 
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import picocli.CommandLine.Option;
+import tidemark.origin.TimestampRanges;
 
 /** The option of the commands that start a new history. */
 final class NewHistory {
@@ -10,6 +9,16 @@ final class NewHistory {
       names = "--above",
       paramLabel = "TIMESTAMP",
       description =
-          "New commits start above this. It must cover every token ever issued. Default: now.")
-  long aboveTs = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+          "Any token of the lost database. Give one if that was itself restored or rebuilt after this"
+              + " data was taken.")
+  private long aboveTs;
+
+  long aboveTs() {
+    try {
+      var _ = TimestampRanges.after(aboveTs);
+    } catch (IllegalArgumentException e) {
+      throw new UserError("--above: %s", e.getMessage());
+    }
+    return aboveTs;
+  }
 }

@@ -10,6 +10,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tidemark.origin.TimestampRanges;
 import tidemark.store.DiskDatabase;
 import tidemark.store.files.DataDirectory;
 
@@ -45,10 +46,10 @@ final class RebuildCommand implements Callable<Integer> {
           "%s holds a mirror, which goes on with any one home node: just start it%n", dataDir);
       return 0;
     }
-    long keptTs = DiskDatabase.rebuild(dataDir, history.aboveTs);
+    long keptTs = DiskDatabase.rebuild(dataDir, history.aboveTs());
     System.out.printf(
-        "rebuilt %s with the commits up to timestamp %d (%s); new commits start above timestamp %d%n",
-        dataDir, keptTs, Instant.EPOCH.plus(keptTs, ChronoUnit.MICROS), history.aboveTs);
+        "rebuilt %s with the commits up to timestamp %d (%s)%n",
+        dataDir, keptTs, Instant.EPOCH.plus(TimestampRanges.timeOf(keptTs), ChronoUnit.MICROS));
     return 0;
   }
 }

@@ -38,9 +38,8 @@ final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     makeReachable(dataDir.toAbsolutePath().normalize().getParent());
-    DiskDatabase.restore(backup, dataDir, history.aboveTs);
-    System.out.printf(
-        "restored into %s; new commits start above timestamp %d%n", dataDir, history.aboveTs);
+    DiskDatabase.restore(backup, dataDir, history.aboveTs());
+    System.out.printf("restored into %s%n", dataDir);
     return 0;
   }
 

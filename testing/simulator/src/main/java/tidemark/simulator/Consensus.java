@@ -55,6 +55,12 @@ public final class Consensus {
       return storage;
     }
 
+    /** The roll call tells it even to a replica whose disk is empty. */
+    @Override
+    public long restoredAboveTs() {
+      return observer.restoredAboveTs();
+    }
+
     @Override
     public void append(byte[] entry, Runnable onDoubt) {
 

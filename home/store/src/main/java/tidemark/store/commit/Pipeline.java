@@ -102,7 +102,9 @@ final class Pipeline {
     this.plans = start.plans();
     this.sealedTs = start.closedTs();
     Epochs.Epoch epoch = Objects.requireNonNull(start.history()).epochs().list().getLast();
-    this.timestamps = new Timestamps(environment, sealedTs, epoch.skippedThroughTs());
+    this.timestamps =
+        new Timestamps(
+            environment.wallMicros(), environment.nanos(), sealedTs, epoch.skippedThroughTs());
     this.sealedNanos = environment.nanos().getAsLong() - IDLE_NANOS;
     this.stager = new Stager(start.progress().lastRunId(), isBacklogged);
     this.recent = inherit(start);

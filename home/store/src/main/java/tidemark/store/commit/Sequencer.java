@@ -13,6 +13,7 @@ import tidemark.core.Metrics;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
+import tidemark.origin.TimestampRanges;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
 import tidemark.store.intake.Intake;
@@ -28,6 +29,7 @@ import tidemark.store.state.LogEntry;
 import tidemark.store.state.LogEntry.Basis;
 import tidemark.store.state.LogEntry.Batch;
 import tidemark.store.state.LogEntry.Opening;
+import tidemark.store.state.Meta;
 import tidemark.store.state.Outcomes;
 import tidemark.store.state.ReplicatedLog;
 import tidemark.store.txn.Request;
@@ -74,6 +76,7 @@ final class Sequencer {
   private long appendedMicros;
   private boolean forgetsEpochs;
   private long restoredAboveTs;
+  private long appliedTs;
   private @Nullable SqlException refusal;
   private int recordedRefusals;
 
@@ -105,6 +108,9 @@ final class Sequencer {
   void onLoad(Storage newStorage, ReplicatedLog newLog, Outcomes recorded, long aboveTs) {
     endTenure();
     restoredAboveTs = aboveTs;
+    Storage.Snapshot stored = newStorage.snapshot();
+    appliedTs = Meta.progress(stored).closedTs();
+    stored.release();
     storage = newStorage;
     log = newLog;
     outcomes = recorded;
@@ -134,6 +140,7 @@ final class Sequencer {
   }
 
   void onApplied(LogEntry entry, View view) {
+    appliedTs = view.closedTs();
     if (entry instanceof Batch batch) {
       outcomes.addAll(batch.outcomes(), view.closedTs());
       outcomes.expire(view.closedTs());
@@ -260,8 +267,10 @@ final class Sequencer {
       openedNanos = environment.nanos().getAsLong();
       openedClockLeadMicros = clockLeadMicros();
       appendedMicros = environment.wallMicros().getAsLong();
-      long nowTs = upstream == null ? appendedMicros : 0;
-      long startTs = Math.max(nowTs, Math.max(restoredAboveTs, log.restoredAboveTs()) + 1);
+      long aboveTs = Math.max(restoredAboveTs, log.restoredAboveTs());
+      long nowTs =
+          upstream == null ? TimestampRanges.at(appendedMicros, Math.max(aboveTs, appliedTs)) : 0;
+      long startTs = Math.max(nowTs, aboveTs + 1);
       UUID historyId = new UUID(random.nextLong(), random.nextLong());
       append(tenureId, new Opening(tenureId, historyId, startTs, true, forgetsEpochs).encode());
     }

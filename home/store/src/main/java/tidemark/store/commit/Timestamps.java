@@ -1,24 +1,29 @@
 package tidemark.store.commit;
 
-import tidemark.store.rows.Environment;
+import java.util.function.LongSupplier;
+import tidemark.origin.TimestampRanges;
 
 /**
- * Issues timestamps that rise and follow the wall clock. While that clock is behind, as after it
- * was set back, they go on at seven eighths of real speed until it catches up: were they to stand
- * still, nothing that expires by timestamp would ever expire.
+ * Issues timestamps that rise and follow the wall clock, within one of the {@link TimestampRanges}.
+ * While that clock is behind, as after it was set back, they go on at seven eighths of real speed
+ * until it catches up: were they to stand still, nothing that expires by timestamp would ever
+ * expire.
  */
 final class Timestamps {
-  private final Environment environment;
+  private final LongSupplier wallMicros;
+  private final LongSupplier elapsedNanos;
   private long lastTs;
   private long anchorTs;
   private long anchorNanos;
 
   /** It stays two above what the epoch skips, since a label may be one below a commit. */
-  Timestamps(Environment environment, long lastTs, long skippedThroughTs) {
-    this.environment = environment;
+  Timestamps(
+      LongSupplier wallMicros, LongSupplier elapsedNanos, long lastTs, long skippedThroughTs) {
+    this.wallMicros = wallMicros;
+    this.elapsedNanos = elapsedNanos;
     this.lastTs = lastTs;
     this.anchorTs = Math.max(lastTs, skippedThroughTs + 2);
-    this.anchorNanos = environment.nanos().getAsLong();
+    this.anchorNanos = elapsedNanos.getAsLong();
   }
 
   long last() {
@@ -31,8 +36,8 @@ final class Timestamps {
   }
 
   long now() {
-    long nanos = environment.nanos().getAsLong();
-    long wall = environment.wallMicros().getAsLong();
+    long nanos = elapsedNanos.getAsLong();
+    long wall = TimestampRanges.at(wallMicros.getAsLong(), lastTs);
     long slowed = anchorTs + (nanos - anchorNanos) / 1_000 * 7 / 8;
     if (wall >= slowed) {
       anchorTs = wall;

@@ -6,9 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Instant;
 import java.util.Arrays;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.zip.CRC32C;
 import tidemark.core.ByteReader;
@@ -66,13 +64,6 @@ public final class AppliedMark implements AutoCloseable {
     return bytes.limit() >= BYTES && bytes.getLong(0) == ~bytes.getLong(Long.BYTES)
         ? OptionalLong.of(bytes.getLong(0))
         : OptionalLong.empty();
-  }
-
-  /** When it last rose, by this machine's clock. A restart leaves that as it is. */
-  public static Optional<Instant> raisedAt(DataDirectory directory) throws IOException {
-    return Files.exists(path(directory))
-        ? Optional.of(Files.getLastModifiedTime(path(directory)).toInstant())
-        : Optional.empty();
   }
 
   private static Milestone readMilestone(DataDirectory directory) throws IOException {

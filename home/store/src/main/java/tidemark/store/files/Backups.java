@@ -1,15 +1,11 @@
 package tidemark.store.files;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.format.DateTimeParseException;
-import java.util.Optional;
 import org.apache.ratis.server.protocol.TermIndex;
 import tidemark.core.DurableFiles;
-import tidemark.store.commit.FastClocks;
+import tidemark.origin.TimestampRanges;
 import tidemark.store.rocks.OwnerOnly;
 import tidemark.store.rocks.RocksCheck;
 import tidemark.store.rocks.RocksStorage;
@@ -20,8 +16,8 @@ import tidemark.store.rows.StorageKeys;
 import tidemark.store.state.Meta;
 
 /**
- * A backup is a directory with a checkpoint of the state, its {@link Contents}, the time at which
- * it was taken and, written last, a FORMAT file.
+ * A backup is a directory with a checkpoint of the state, its {@link Contents} and, written last, a
+ * FORMAT file.
  */
 public final class Backups {
   public static final long CACHE_BYTES = 8 << 20;
@@ -32,29 +28,7 @@ public final class Backups {
    */
   public static final TermIndex RESTORED = TermIndex.valueOf(1, 1_000);
 
-  private static final String TIME = "TIME";
-
   private Backups() {}
-
-  /** A restore learns from it whether timestamps were ahead of the clock. */
-  public static void writeTime(Path backup, Instant taken) throws IOException {
-    DurableFiles.replace(backup.resolve(TIME), taken + "\n");
-    OwnerOnly.file(backup.resolve(TIME));
-  }
-
-  /** Empty for a backup of an earlier release. */
-  private static Optional<Instant> readTime(Path backup) throws IOException {
-    if (!Files.exists(backup.resolve(TIME))) {
-      return Optional.empty();
-    }
-    try {
-      return Optional.of(
-          Instant.parse(
-              Files.readString(backup.resolve(TIME), StandardCharsets.ISO_8859_1).strip()));
-    } catch (DateTimeParseException _) {
-      throw new RocksCheck.DamageException(backup, TIME + " holds no time. Delete that file");
-    }
-  }
 
   public static void restore(Path backup, Path target, long aboveTs) throws IOException {
     DataDirectory.checkFormat(backup);
@@ -81,10 +55,7 @@ public final class Backups {
       if (Meta.history(storage.snapshot()) == null) {
         throw new RocksCheck.DamageException(backup, "it holds no database");
       }
-      Instant now = Instant.now();
-      Instant taken = readTime(backup).filter(now::isAfter).orElse(now);
-      long closedTs = Meta.progress(storage.snapshot()).closedTs();
-      beginNewHistory(storage, Math.max(aboveTs, FastClocks.reachedTs(closedTs, taken, now)));
+      beginNewHistory(storage, aboveTs);
       storage.flush();
       Path checkpoint = directory.scratch("snapshot");
       storage.checkpoint(checkpoint);
@@ -95,6 +66,8 @@ public final class Backups {
   /**
    * Turns a copy of a replica's storage into the start of a new history, whose log goes on after
    * the index that {@code Replica.load} will give.
+   *
+   * @param aboveTs a timestamp of any later history that has been lost too, or 0
    */
   public static void beginNewHistory(Storage storage, long aboveTs) {
     Storage.Snapshot stored = storage.snapshot();
@@ -103,7 +76,7 @@ public final class Backups {
     try (Storage.Edits edits = storage.edit()) {
       edits.deleteRange(Space.FRAMES, new byte[1], StorageKeys.LAST);
 
-      Meta.putRestoredAboveTs(edits, aboveTs);
+      Meta.putRestoredAboveTs(edits, TimestampRanges.after(Math.max(old.closedTs(), aboveTs)));
       Meta.put(
           edits,
           new Progress(

@@ -9,7 +9,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import org.apache.ratis.thirdparty.com.google.common.io.ByteStreams;
@@ -85,7 +84,6 @@ public final class Backup implements Closeable {
       Path state = OwnerOnly.folder(OwnerOnly.folder(folder).resolve("state"));
       DataInputStream in = new DataInputStream(stream);
       int files = in.readInt();
-      Backups.writeTime(folder, Instant.now());
       for (int left = files; left > 0; left--) {
         saveFile(in, state);
       }

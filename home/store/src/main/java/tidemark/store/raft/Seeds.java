@@ -9,11 +9,9 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -26,7 +24,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.DurableFiles;
 import tidemark.origin.History;
-import tidemark.store.commit.FastClocks;
 import tidemark.store.files.AppliedMark;
 import tidemark.store.files.Backups;
 import tidemark.store.files.DataDirectory;
@@ -94,24 +91,15 @@ public final class Seeds {
     if (!Files.exists(directory.log())) {
       throw new IOException(directory.root() + " is no replica's data folder");
     }
-    Instant now = Instant.now();
-    Instant marked = AppliedMark.raisedAt(directory).filter(now::isAfter).orElse(now);
-    Instant logged =
-        loggedAt(directory).filter(marked::isBefore).filter(now::isAfter).orElse(marked);
     long[] sureTs = {0};
     ObjLongConsumer<Storage> newHistory =
         (storage, committedTs) -> {
-          long closedTs = read(storage, Meta::progress).closedTs();
-          if (closedTs == 0) {
+          if (read(storage, Meta::progress).closedTs() == 0) {
             throw new IllegalStateException("this replica has no data");
           }
           sureTs[0] = committedTs;
           doubtTokensAbove(storage, committedTs);
-          // Entries beyond the mark came later than it. The mark's time is the surer one, though,
-          // since stopping and starting touch the log.
-          Instant heard = FastClocks.isAhead(committedTs, marked) ? marked : logged;
-          Backups.beginNewHistory(
-              storage, Math.max(aboveTs, FastClocks.reachedTs(closedTs, heard, now)));
+          Backups.beginNewHistory(storage, aboveTs);
         };
     whileLocked(directory, () -> sow(directory, /* hasOnlyCopy= */ false, newHistory));
     return sureTs[0];
@@ -258,14 +246,6 @@ public final class Seeds {
         .filter(Objects::nonNull)
         .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
         .toList();
-  }
-
-  /** When the log was last written, by this machine's clock. */
-  private static Optional<Instant> loggedAt(DataDirectory directory) throws IOException {
-    List<LogSegmentPath> segments = segments(directory);
-    return segments.isEmpty()
-        ? Optional.empty()
-        : Optional.of(Files.getLastModifiedTime(segments.getLast().getPath()).toInstant());
   }
 
   private static void restartLog(Storage storage) {

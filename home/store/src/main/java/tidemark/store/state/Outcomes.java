@@ -13,6 +13,7 @@ import tidemark.core.Keys;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.origin.Database;
+import tidemark.origin.TimestampRanges;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
 
@@ -88,7 +89,8 @@ public final class Outcomes {
   public void expire(long closedTs) {
     for (Iterator<Second> all = seconds.values().iterator(); all.hasNext(); ) {
       Second second = all.next();
-      if (second.keepUntilTs < closedTs) {
+      // The leap of a restore takes no time.
+      if (TimestampRanges.timeOf(second.keepUntilTs) < TimestampRanges.timeOf(closedTs)) {
         bytes -= second.bytes;
         all.remove();
       }

@@ -181,13 +181,14 @@ class SessionStateTest {
   @Test
   void sessionsThatPrepareOneTextShareItsPlanAndCannotSeeIt() throws Exception {
     askOnce("app", "SELECT 1" + ELSEWHERE);
-    // PostgreSQL gives a notice each time that it parses a name which is too long.
-    String write = "UPDATE counter AS %s SET n = n".formatted("c".repeat(64));
+    String write = "UPDATE counter SET n = n";
     try (RawClient one = connect("app");
         RawClient other = connect("app")) {
-      // And one for each plan. A function that counted them would have its plans discarded.
-      one.run("SET debug_print_plan = on; SET client_min_messages = log");
-      other.run("SET debug_print_plan = on; SET client_min_messages = log");
+      // PostgreSQL tells of each parse and plan. A counting function would have its plans
+      // discarded.
+      String tell = "SET debug_print_parse = on; SET debug_print_plan = on";
+      one.run(tell + "; SET client_min_messages = log");
+      other.run(tell + "; SET client_min_messages = log");
       one.exchange(RawClient.parse("mine", write), FramedMessage.SYNC);
       other.exchange(RawClient.parse("theirs", write), FramedMessage.SYNC);
       // The site answers the second Parse, so the connection still has the first as a session's
@@ -199,7 +200,7 @@ class SessionStateTest {
         replies.addAll(run(other, "theirs"));
       }
       assertEquals(40, Collections.frequency(replies, "C UPDATE 1|"));
-      assertEquals(1, replies.stream().filter(line -> line.contains("C42622")).count());
+      assertEquals(1, replies.stream().filter(line -> line.contains("Mparse tree:")).count());
       assertEquals(1, replies.stream().filter(line -> line.contains("Mplan:")).count());
       assertEquals("26000", valuesIn(run(other, "mine")));
       assertEquals("0", askOnce("app", "SELECT count(*) FROM pg_prepared_statements"));
