@@ -129,7 +129,7 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(
       names = "--pool",
       description =
-          "In front of PostgreSQL, give each cache a client that carries no tokens. It writes rows of checked_parcels that another has just added, moved or deleted, and reads them on other connections of its site.")
+          "In front of PostgreSQL, give each cache a client that carries a token only to another cache. It writes rows of checked_parcels that another has just added, moved or deleted, and reads them on other connections of its site.")
   private boolean hasPools;
 
   @Option(

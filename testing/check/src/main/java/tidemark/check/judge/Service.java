@@ -32,16 +32,15 @@ final class Service {
   static void judge(History history, Findings findings) {
     List<Fault> faults = history.all(Fault.class);
     boolean isPostgres = history.isWitnessed();
+    Refusals refusals = new Refusals(history);
     for (Request request : history.all(Request.class)) {
       String error = request.error();
       if (error != null) {
         findings.check(
             Promise.ERRORS,
-            isDocumented(request, error)
-                || (isPostgres && isOfPostgres(request, error))
-                || (isPostgres
-                    && error.equals("40001")
-                    && Refusals.mayRestOnStaleRead(request, history)),
+            Refusals.blamesStaleRead(request)
+                ? refusals.isJust(request)
+                : isDocumented(request, error) || (isPostgres && isOfPostgres(request, error)),
             request::toString);
       }
       if (faults.stream()
@@ -54,7 +53,6 @@ final class Service {
     }
     judgeHomeWrites(history, faults, findings);
     judgeShares(history, findings);
-    Refusals.judgeShare(history, findings);
     judgeEnding(history, findings);
   }
 

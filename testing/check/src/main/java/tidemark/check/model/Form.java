@@ -97,6 +97,15 @@ public enum Form {
     return this == RECEIPTS || this == ALL_RECEIPTS;
   }
 
+  public boolean isMigration() {
+    return this == CREATE_INDEX || this == DROP_INDEX;
+  }
+
+  /** Whether it replaces values of one row, which it names by its key. */
+  public boolean replacesByKey() {
+    return this == REZONE || this == PUT || this == RETAG || this == MOVE || this == DELETE;
+  }
+
   public boolean canBreakKey() {
     return this == INSERT || this == MOVE;
   }

@@ -6,9 +6,10 @@ import tidemark.check.history.Event.Observed;
 import tidemark.check.history.Recorder;
 
 /**
- * An application that carries no tokens. Just after a rival at home has added, moved or deleted a
- * row, it writes that row on one connection, and lists the row's shelf on another. Each round has a
- * row of its own, so no write that was left in doubt can change a later round's answers.
+ * An application that carries a token only from one cache to another. Just after a rival at home
+ * has added, moved or deleted a row, it writes that row on one connection, and lists the row's
+ * shelf on another. Each round has a row of its own, so no write that was left in doubt can change
+ * a later round's answers.
  */
 final class Pooler implements Client {
   static final List<String> SCHEMA =
@@ -57,6 +58,9 @@ final class Pooler implements Client {
       for (Step step : STEPS) {
         rival.execute(step.ofRival.formatted(id));
         writer.execute(step.own.formatted(id));
+        if (!reader.node().equals(writer.node())) {
+          reader.raiseToken(writer.reportedToken());
+        }
         List<Long> marks =
             reader
                 .query("SELECT id, mark FROM checked_parcels WHERE shelf = " + step.shelf)

@@ -94,7 +94,9 @@ final class Transaction {
 
   private Write fail(boolean isWhole, boolean isCommitSent, SQLException error) {
     Failure failure = Session.failureOf(error);
-    if (failure.code().equals("40001") && !session.hasRead) {
+    boolean answersForOthers =
+        steps.stream().anyMatch(step -> step.statement().form().replacesByKey());
+    if (failure.code().equals("40001") && !session.hasRead && !answersForOthers) {
       String breach = "write " + id + " got 40001, though its session had read nothing";
       recorder.add(
           new Observed(session.node(), recorder.nowUs(), Observed.Subject.REFUSAL, breach));
