@@ -32,7 +32,7 @@ public enum Promise {
   ERROR_MEANS_NOT_COMMITTED,
   /** A transaction saw what it would have seen had it run alone at its commit timestamp. */
   SERIALIZABLE,
-  /** No transaction commits that overwrites a value which had been replaced when it read that. */
+  /** No session overwrites a value that had been replaced when it last read that, a moment ago. */
   NO_LOST_UPDATE,
   /** An error is one that the statement, the faults or a state that it may see can explain. */
   ERROR_HAS_CAUSE,

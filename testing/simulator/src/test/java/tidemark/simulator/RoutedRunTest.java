@@ -65,8 +65,7 @@ class RoutedRunTest {
     assertTrue(RoutedRun.runWithTwoClusters(2816).getOrDefault("primaries started", 0L) > 0);
   }
 
-  /** About one seed in 200 shows it, so another change to the run can call for another seed. */
-  @KnownBug(failsWith = "\\[] fails with 40001")
+  @Test
   void aRollbackIsNeverRefused() {
     assertTrue(RoutedRun.run(213).getOrDefault("answers from postgres", 0L) > 0);
   }

@@ -59,6 +59,15 @@ public enum Query {
       };
     }
 
+    public boolean reads(String name) {
+      return switch (query) {
+        case ALL, ONE, ABOVE, KEPT, PASSED_THROUGH -> table.equals(name);
+        case JOINED -> table.equals(name) || name.equals("t0");
+        case TENANTS -> name.equals("t0");
+        case TENANT -> false;
+      };
+    }
+
     public boolean readsTenant() {
       return query == TENANT || query == TENANTS;
     }

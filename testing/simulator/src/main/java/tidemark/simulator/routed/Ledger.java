@@ -31,7 +31,8 @@ final class Ledger {
   private static final String UNSET = "unset";
 
   /** The earliest moments that a request may see, and what its cache had confirmed and learnt. */
-  record Floors(int token, int fresh, int strong, int confirmed, boolean hadCatalog) {}
+  record Floors(
+      long sentNanos, int token, int fresh, int strong, int confirmed, boolean hadCatalog) {}
 
   private final History history;
   private final Deployment.Door door;
@@ -66,11 +67,12 @@ final class Ledger {
     this.context = context;
     history = context.history();
     this.door = door;
-    loaded = new Loaded(history);
+    loaded = new Loaded(context, door.readsByKey);
   }
 
   Floors floorsAt(long nowNanos) {
     return new Floors(
+        nowNanos,
         tokenMoment,
         history.confirmedBy(nowNanos - stalenessNanos),
         history.confirmedBy(nowNanos),
@@ -99,7 +101,8 @@ final class Ledger {
     tokenMoment = Math.max(tokenMoment, notified);
     SqlException error = reply.error();
     if (error != null || reply.status() == Line.Reply.CLOSED) {
-      takeFailure(steps.subList(reply.results().size(), steps.size()), error, mayCommit);
+      takeFailure(
+          steps.subList(reply.results().size(), steps.size()), error, mayCommit, floors.sentNanos);
     } else if (reply.results().size() != steps.size()) {
       throw Promise.ERROR_HAS_CAUSE.broken("only " + reply.results() + " answer " + steps);
     } else if (reply.status() == 'I') {
@@ -168,7 +171,8 @@ final class Ledger {
     }
   }
 
-  private void takeFailure(List<Step> unanswered, @Nullable SqlException error, boolean mayCommit) {
+  private void takeFailure(
+      List<Step> unanswered, @Nullable SqlException error, boolean mayCommit, long sentNanos) {
     for (Step step : unanswered) {
       switch (step.meaning()) {
         case Write write -> writes.add(write.number());
@@ -180,8 +184,10 @@ final class Ledger {
     }
     String state = error == null ? "08007" : error.state();
     Promise.ERROR_HAS_CAUSE.require(
-        context.explains(state) || (state.equals("40001") && explainsRefusal()),
-        () -> unanswered + " fails with " + state + ": " + error);
+        context.explains(state) || (error != null && loaded.explains(error, writes, sentNanos)),
+        () ->
+            "%s fails with %s: %s %s"
+                .formatted(unanswered, state, error, error == null ? "" : error.fields()));
     snapshot = null;
     if (!state.equals("08007")) {
       rollBack();
@@ -199,23 +205,17 @@ final class Ledger {
                 List.of(
                     set.isLocal() ? "" : set.tenant(),
                     tenants.contains(UNSET) ? "" : set.tenant())));
-    loaded.onTransactionEnd(false);
+    loaded.onTransactionEnd();
     sets.clear();
     // The session's next read must show whether it has happened.
     writes.forEach(write -> tokenMoment = Math.max(tokenMoment, history.momentOf(write)));
     writes.clear();
   }
 
-  /** A second look fails only in trouble, and then the site cannot prove that nothing is lost. */
-  private boolean explainsRefusal() {
-    return loaded.explainsRefusal(writes.size())
-        || (!writes.isEmpty() && (context.explains("53000") || history.hasMigrated()));
-  }
-
   private void commit() {
     snapshot = null;
     loaded.requireNothingLost(writes);
-    loaded.onTransactionEnd(writes.isEmpty());
+    loaded.onTransactionEnd();
     for (int write : writes) {
       int moment = history.onConfirmed(write);
       committedMoment = moment;
@@ -236,7 +236,7 @@ final class Ledger {
 
   private void rollBack() {
     snapshot = null;
-    loaded.onTransactionEnd(false);
+    loaded.onTransactionEnd();
     writes.forEach(history::onRefused);
     writes.clear();
     if (!sets.isEmpty() && tenants.contains(UNSET)) {
@@ -272,7 +272,7 @@ final class Ledger {
           query,
           answer,
           first,
-          floors.strong,
+          floors,
           own.size(),
           moment -> expected(query, moment, own, possible.iterator().next()));
       tokenMoment = first;

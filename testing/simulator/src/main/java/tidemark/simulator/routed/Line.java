@@ -194,7 +194,7 @@ final class Line {
         fields = List.of();
         rows = new ArrayList<>();
       }
-      case 'E' -> error = error == null ? message.asError() : error;
+      case 'E' -> error = error == null ? message.asErrorWithFields() : error;
       case 'S' -> {
         switch (string(body)) {
           case "tidemark.token" -> token = string(body);

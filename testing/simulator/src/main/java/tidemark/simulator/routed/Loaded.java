@@ -3,84 +3,188 @@ package tidemark.simulator.routed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
 import tidemark.simulator.Promise;
 import tidemark.simulator.postgres.Answer;
 import tidemark.simulator.postgres.Edit;
 import tidemark.simulator.postgres.History;
 import tidemark.simulator.postgres.Query;
 
-/** What one session has read, held against what it goes on to write. */
+/**
+ * What one session has read, held against what it goes on to write. A write to a row that it read
+ * stale must be refused, and a refusal must name such a row.
+ */
 final class Loaded {
+  private static final long STALE_NANOS = 10 * Scheduler.SECONDS;
+  private static final long STALE_FOR_OTHERS_NANOS = Scheduler.SECONDS;
+
+  /** A node's clock may run this much faster or slower than the world's. */
+  private static final double DRIFT = 1.05;
+
+  private static final Pattern DETAIL =
+      Pattern.compile(
+          "Table public\\.(?<table>\\w+)(?:, row \\(id\\)=\\((?<key>\\d+)\\))?: the read missed"
+              + " (?:the commit at|(?<whole>.* at or before)) \\d+\\.");
+
   /**
+   * @param seen the first moment that fits its answer
    * @param confirmed the last moment that had been confirmed when it was sent
    * @param writesBefore how many writes its transaction had made by then
    * @param answerAt what it would have given at a moment
    */
-  private record Load(
+  record Load(
       Query.Asked query,
       Answer answer,
       int seen,
       int confirmed,
+      long sentNanos,
+      long answeredNanos,
       int writesBefore,
       IntFunction<Answer> answerAt) {}
 
+  private final Client.Context context;
   private final History history;
+  private final List<Load> readsByKeyOfCache;
   private final List<Load> loads = new ArrayList<>();
 
   /** Those of its earlier transactions. */
   private final List<Load> earlier = new ArrayList<>();
 
-  /** The last of them, until the client has written or heard of a refusal. */
-  private @Nullable Load inHand;
-
-  Loaded(History history) {
-    this.history = history;
+  Loaded(Client.Context context, List<Load> readsByKeyOfCache) {
+    this.context = context;
+    this.readsByKeyOfCache = readsByKeyOfCache;
+    history = context.history();
   }
 
-  /**
-   * @param seen the first moment that fits its answer
-   */
   void add(
       Query.Asked query,
       Answer answer,
       int seen,
-      int confirmed,
+      Ledger.Floors floors,
       int writesBefore,
       IntFunction<Answer> answerAt) {
-    loads.add(new Load(query, answer, seen, confirmed, writesBefore, answerAt));
+    long nowNanos = context.world().nowNanos();
+    Load load =
+        new Load(
+            query,
+            answer,
+            seen,
+            floors.strong(),
+            floors.sentNanos(),
+            nowNanos,
+            writesBefore,
+            answerAt);
+    loads.add(load);
+    if (query.query() == Query.ONE) {
+      readsByKeyOfCache.add(load);
+    }
   }
 
-  /**
-   * @param hasOnlyRead whether the transaction has ended with no write and no error
-   */
-  void onTransactionEnd(boolean hasOnlyRead) {
+  void onTransactionEnd() {
     earlier.addAll(loads);
-    inHand = !hasOnlyRead ? null : loads.isEmpty() ? inHand : loads.getLast();
     loads.clear();
   }
 
-  /** Whether a read that some of these writes follow has ever had a newer answer. */
-  boolean explainsRefusal(int writes) {
-    return Stream.concat(
-            earlier.stream().filter(_ -> writes > 0),
-            loads.stream().filter(load -> load.writesBefore < writes))
-        .anyMatch(load -> since(load, load.seen).anyMatch(later -> !later.equals(load.answer)));
+  /** Whether an error names a row that one of these writes changes, and that a read has missed. */
+  boolean explains(SqlException error, List<Integer> writes, long sentNanos) {
+    Matcher detail = DETAIL.matcher(error.fields().getOrDefault(SqlException.Field.DETAIL, ""));
+    if (!error.is("40001") || !detail.matches()) {
+      return false;
+    }
+    String table = detail.group("table");
+    List<Edit> edits =
+        writes.stream()
+            .flatMap(write -> history.editsOf(write).stream())
+            .filter(edit -> edit.table().equals(table))
+            .toList();
+    List<Load> suspects =
+        Stream.of(
+                loads.stream(),
+                answeredSince(earlier, sentNanos, STALE_NANOS),
+                answeredSince(readsByKeyOfCache, sentNanos, STALE_FOR_OTHERS_NANOS))
+            .flatMap(some -> some)
+            .filter(load -> load.query.reads(table))
+            .toList();
+    if (detail.group("whole") != null) {
+      boolean mayLackKeys = history.hasMigrated() || context.explains("72000");
+      return mayLackKeys && !edits.isEmpty() && !suspects.isEmpty();
+    }
+    String key = detail.group("key");
+    return suspects.stream()
+        .anyMatch(
+            load ->
+                key == null
+                    ? barsInsert(load, edits)
+                    : isStaleFor(load, table, Integer.parseInt(key), edits));
+  }
+
+  private static Stream<Load> answeredSince(List<Load> all, long nowNanos, long spanNanos) {
+    return all.stream().filter(load -> nowNanos - load.answeredNanos <= spanNanos * DRIFT);
+  }
+
+  private boolean isStaleFor(Load load, String table, int key, List<Edit> edits) {
+    return (load.query.query() != Query.ONE || load.query.number() == key)
+        && (edits.stream().anyMatch(edit -> edit.key() == key)
+            || (!edits.isEmpty() && seemsDeleted(load, table, key)))
+        && versionsSince(load, table, key).distinct().count() > 1;
+  }
+
+  /** PostgreSQL cannot say who has deleted a row, which is among the known issues. */
+  private boolean seemsDeleted(Load load, String table, int key) {
+    return versionsSince(load, table, key)
+        .dropWhile(row -> row.rows().isEmpty())
+        .anyMatch(row -> row.rows().isEmpty());
+  }
+
+  /** A read of no one key may have wrongly shown a row or none, and then any new row is like it. */
+  private boolean barsInsert(Load load, List<Edit> edits) {
+    return load.query.query() != Query.ONE
+        && since(load, load.seen).distinct().count() > 1
+        && edits.stream()
+            .anyMatch(
+                edit ->
+                    versionsSince(load, edit.table(), edit.key())
+                            .anyMatch(row -> row.rows().isEmpty())
+                        || edits.stream().filter(other -> other.key() == edit.key()).count() > 1);
+  }
+
+  private Stream<Answer> versionsSince(Load load, String table, int key) {
+    Query.Asked row = new Query.Asked(Query.ONE, table, key);
+    return IntStream.rangeClosed(load.seen, history.last())
+        .mapToObj(moment -> row.on(history.at(moment).contents(), null));
   }
 
   /** The transaction has committed these. */
   void requireNothingLost(List<Integer> writes) {
-    for (Load load : loads.isEmpty() && inHand != null ? List.of(inHand) : loads) {
-      for (int write : writes.subList(load.writesBefore, writes.size())) {
-        for (Edit edit : history.editsOf(write)) {
-          Promise.NO_LOST_UPDATE.require(
-              !hasMissed(load, edit),
-              () ->
-                  "%s gave %s after moment %d, and write %d has committed %s"
-                      .formatted(load.query, load.answer, load.confirmed, write, edit));
-        }
+    for (Load load : loads) {
+      requireNothingLost(load, writes.subList(load.writesBefore, writes.size()));
+    }
+    // Any later read of its table may have freed an earlier read's rows.
+    List<Load> later = new ArrayList<>(loads);
+    for (Load load : earlier.reversed()) {
+      if (context.world().nowNanos() - load.sentNanos > STALE_NANOS / DRIFT) {
+        return;
+      }
+      if (later.stream().noneMatch(other -> other.query.reads(load.query.table()))) {
+        requireNothingLost(load, writes);
+      }
+      later.add(load);
+    }
+  }
+
+  private void requireNothingLost(Load load, List<Integer> writes) {
+    for (int write : writes) {
+      for (Edit edit : history.editsOf(write)) {
+        Promise.NO_LOST_UPDATE.require(
+            !hasMissed(load, edit),
+            () ->
+                "%s gave %s after moment %d, and write %d has committed %s"
+                    .formatted(load.query, load.answer, load.confirmed, write, edit));
       }
     }
   }
