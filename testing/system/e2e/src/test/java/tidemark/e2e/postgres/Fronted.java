@@ -185,6 +185,14 @@ record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
         () -> cluster.metric("db-1", "tidemark_pool_waiting") >= sessions);
   }
 
+  /** Has home give the far node a position, so that no read so far can miss a later commit. */
+  void closeReads() throws SQLException {
+    try (Session strong = far()) {
+      strong.write("SET tidemark.max_staleness = 0");
+      strong.read("SELECT now()");
+    }
+  }
+
   /** The far site's gate, which holds nothing yet. */
   Gate gate() {
     return new Gate(this, "eu");

@@ -43,7 +43,9 @@ class GeneratedOutcomesTest {
   private static final int POOL_SIZE = 4;
   private static final int SESSIONS_AT_ONCE = 10;
 
-  /** These come on top, with negative seeds. They read only in PostgreSQL, so get no 40001. */
+  /**
+   * These come on top, with negative seeds. They read only in PostgreSQL, so no write is checked.
+   */
   private static final int PASSING_SESSIONS_AT_ONCE = 2;
 
   private static final int PIPELINES_PER_SESSION = 8;

@@ -1,234 +1,234 @@
 package tidemark.e2e.postgres;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tidemark.e2e.postgres.Visit.firstErrorIn;
+import static tidemark.e2e.postgres.Visit.handToken;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import tidemark.harness.Eventually;
+import tidemark.e2e.postgres.SaveProgram.Change;
+import tidemark.e2e.postgres.SaveProgram.Query;
+import tidemark.e2e.postgres.SaveRule.Row;
+import tidemark.e2e.postgres.SaveRule.Verdict;
 
 /**
- * Makes up tables, and programs that load a row and save it just after a commit at home. Each runs
- * in a far site and straight against PostgreSQL, and must leave the same rows. Run more with {@code
- * -Dseed} and {@code -Dseeds}.
+ * Makes up tables, and pools that read and write them while the site lacks some commits. Each write
+ * must pass or be refused as {@link SaveRule} says. Run more with {@code -Dseed} and {@code
+ * -Dseeds}.
  */
-class GeneratedSavesTest {
+class GeneratedSavesTest extends ShopTest {
   private static final int FIRST_SEED = Integer.getInteger("seed", 0);
-  private static final int PROGRAMS = Integer.getInteger("seeds", 72);
-  private static final int ROLES = 12;
+  private static final int PROGRAMS = Integer.getInteger("seeds", 40);
+  private static final int ROUNDS = 3;
 
-  // In all of these, @ is the table, % the number that is saved, and # the value that holds that.
-  private static final List<String> KEYS =
-      List.of(
-          "k int PRIMARY KEY",
-          "k text PRIMARY KEY",
-          "k numeric PRIMARY KEY",
-          "k int, tenant int DEFAULT 1, PRIMARY KEY (tenant, k), UNIQUE (k)",
-          "k int UNIQUE, id serial PRIMARY KEY",
-          "k text UNIQUE, id uuid PRIMARY KEY DEFAULT gen_random_uuid()");
-
-  /**
-   * @param merged an assignment that names the column, and still replaces its number
-   */
-  private record Holder(String type, String value, String merged) {}
-
-  private static final List<Holder> HOLDERS =
-      List.of(
-          new Holder("int", "%", "least(v + 100, #)"),
-          new Holder("numeric", "%", "v * 0 + #"),
-          new Holder("float8", "%", "v - v + #"),
-          new Holder("text", "'n%'", "left(v, 0) || #"),
-          new Holder("int[]", "ARRAY[%]", "v[0:0] || #"),
-          new Holder("jsonb", "'{\"n\": %}'::jsonb", "v || #"),
-          new Holder("hstore", "'n=>%'::hstore", "v || #"));
-
-  private static final List<String> READS =
-      List.of(
-          "SELECT v FROM @ WHERE k = '1'",
-          "SELECT v, * FROM @ WHERE k = '1' LIMIT 21",
-          "SELECT v, k FROM @ WHERE k < '2' ORDER BY k",
-          "SELECT v, * FROM @ WHERE note = 'first'",
-          "SELECT v FROM @_view WHERE k = '1'",
-          "SELECT t.v, l.id FROM @_label l JOIN @ t USING (note)",
-          "SELECT a.v, b.k FROM @ a, @ b WHERE a.k = '1' AND b.k = '2'",
-          "SELECT v FROM (SELECT * FROM @) s WHERE k IN ('1', '3')");
-
-  private static final String INSERT = "INSERT INTO @ (k, v, note) VALUES ('1', #, 'first')";
-  private static final String UPDATE = "UPDATE @ SET v = # WHERE k = '1'";
-  private static final String DELETE = "DELETE FROM @ WHERE k = '1'";
-  private static final String UPSERT = INSERT + " ON CONFLICT (k) DO UPDATE SET v = excluded.v";
-
-  private static final List<String> SAVES =
-      List.of(
-          UPDATE,
-          UPSERT,
-          "UPDATE @ SET v = merged WHERE k = '1'",
-          "UPDATE @ SET v = merged WHERE note = 'first'",
-          "UPDATE @ SET v = CASE WHEN k = '1' THEN # ELSE v END",
-          "UPDATE @ SET v = s.x FROM (VALUES (#)) s (x) WHERE k = '1'",
-          "UPDATE @ SET copied = % WHERE k = '1'",
-          "UPDATE @_view SET v = # WHERE k = '1'",
-          "WITH saved AS (" + UPDATE + " RETURNING k) TABLE saved",
-          "MERGE INTO @ USING (SELECT) s ON k = '1' WHEN MATCHED THEN UPDATE SET v = #",
-          DELETE + "; " + INSERT,
-          "SELECT @_save(#)",
-          "INSERT INTO @_order VALUES (#)");
-
-  private static final String AROUND =
-      """
-      CREATE VIEW @_view AS SELECT k, v FROM @;
-      CREATE TABLE @_label (id int PRIMARY KEY, note text);
-      INSERT INTO @_label VALUES (1, 'first');
-      CREATE FUNCTION @_save(x holder) RETURNS void LANGUAGE sql AS $$ UPDATE @ SET v = x WHERE k = '1' $$;
-      CREATE TABLE @_order (x holder, id serial PRIMARY KEY);
-      CREATE FUNCTION @_obey() RETURNS trigger LANGUAGE plpgsql
-        AS $$ BEGIN UPDATE @ SET v = NEW.x WHERE k = '1'; RETURN NULL; END $$;
-      CREATE TRIGGER obey AFTER INSERT ON @_order FOR EACH ROW EXECUTE FUNCTION @_obey();
-      """;
-
-  /** What a program sends before its read, between that and its save, and after the save. */
-  private record Frame(String before, String between, String after) {}
-
-  private static final List<Frame> FRAMES =
-      List.of(
-          new Frame("", "", ""),
-          new Frame("", "BEGIN", "COMMIT"),
-          new Frame("BEGIN", "", "COMMIT"),
-          new Frame("BEGIN", "COMMIT", ""));
-
-  private static final Pattern NUMBER = Pattern.compile("\\d+");
-
-  private record Program(
-      String key, Holder holder, String missed, String read, String save, Frame frame) {
-
-    static Program of(int seed) {
-      SplittableRandom random = new SplittableRandom(seed);
-      return new Program(
-          pick(KEYS, random),
-          pick(HOLDERS, random),
-          pick(List.of(UPDATE, UPDATE, UPDATE, DELETE, INSERT), random),
-          pick(READS, random),
-          pick(SAVES, random),
-          pick(FRAMES, random));
-    }
-
-    private static <T> T pick(List<T> all, SplittableRandom random) {
-      return all.get(random.nextInt(all.size()));
-    }
-
-    String schema(String table) {
-      String own =
-          "CREATE TABLE @ (v holder, note text, copied int, "
-              + key
-              + ");"
-              + "INSERT INTO @ (k, v, note) VALUES ('2', #, 'second');";
-      return sql(own + AROUND + (missed.equals(INSERT) ? "" : INSERT + ";"), table, 5);
-    }
-
-    String sql(String template, String table, int number) {
-      return template
-          .replace("merged", holder.merged)
-          .replace("holder", holder.type)
-          .replace("#", holder.value)
-          .replace("%", Integer.toString(number))
-          .replace("@", table);
-    }
-
-    /** Saves one more than it reads, by an upsert where the row may be gone. Gives the errors. */
-    List<String> run(RawClient client, String table) throws IOException {
-      client.run(frame.before);
-      Matcher found = NUMBER.matcher(RawClient.valuesIn(client.run(sql(read, table, 0))));
-      String write =
-          found.find()
-              ? sql(
-                  missed.equals(DELETE) ? UPSERT : save, table, Integer.parseInt(found.group()) + 1)
-              : sql(UPSERT, table, 1);
-      List<String> replies = new ArrayList<>();
-      for (String statement : List.of(frame.between, write, frame.after)) {
-        replies.addAll(client.run(statement));
-      }
-      return replies.stream().filter(line -> line.startsWith("E ")).toList();
-    }
-  }
-
-  private final AtomicInteger refusals = new AtomicInteger();
+  private final Map<Verdict, Integer> verdicts = new EnumMap<>(Verdict.class);
 
   @Test
-  void aSaveLeavesWhatItLeavesOnADirectConnection(@TempDir Path dir) throws Exception {
-    StringBuilder schema = new StringBuilder("CREATE EXTENSION hstore;");
-    for (int seed = FIRST_SEED; seed < FIRST_SEED + PROGRAMS; seed++) {
-      Program program = Program.of(seed);
-      schema.append(program.schema("far" + seed)).append(program.schema("direct" + seed));
+  void noSaveThatTheRuleCoversUndoesACommitAndNoOtherIsRefused() throws Exception {
+    List<SaveProgram> programs =
+        IntStream.range(FIRST_SEED, FIRST_SEED + PROGRAMS).mapToObj(SaveProgram::new).toList();
+    for (SaveProgram program : programs) {
+      shop.fronted.direct("SET ROLE app;" + program.schema());
     }
-    StringBuilder wrong = new StringBuilder();
-    try (Fronted fronted = Fronted.start(dir, 200, 40, schema.toString());
-        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      fronted.trustEveryone();
-      List<Callable<String>> players = new ArrayList<>();
-      // The connections of one role would keep each other's reads fresh.
-      for (int role : IntStream.range(0, ROLES).toArray()) {
-        fronted.direct("CREATE ROLE saver" + role + " LOGIN IN ROLE app");
-        players.add(
-            () -> {
-              StringBuilder found = new StringBuilder();
-              for (int at = role; at < PROGRAMS; at += ROLES) {
-                found.append(play(fronted, "saver" + role, FIRST_SEED + at));
-              }
-              return found.toString();
-            });
-      }
-      for (Future<String> player : threads.invokeAll(players)) {
-        wrong.append(player.get());
-      }
-    }
-    assertEquals("", wrong.toString());
-    assertTrue(refusals.get() > 0, "no read was stale");
+    assertAll(programs.stream().map(program -> () -> play(program)));
+    System.out.println(verdicts);
+    assertTrue(
+        verdicts.containsKey(Verdict.REFUSED) && verdicts.containsKey(Verdict.PASSES),
+        verdicts::toString);
   }
 
-  /** Gives what has gone wrong, if anything. */
-  private String play(Fronted fronted, String role, int seed) throws Exception {
-    Program program = Program.of(seed);
-    String ours = "far" + seed;
-    String theirs = "direct" + seed;
-    try (RawClient home = new RawClient(fronted.server().port(), "app");
-        RawClient far = new RawClient(fronted.port(Fronted.FAR), role)) {
-      home.run(program.sql(program.missed, theirs, 15));
-      assertEquals(List.of(), program.run(home, theirs), program.toString());
+  private void play(SaveProgram program) throws Exception {
+    try (Visit visit = shop.visit()) {
+      Pool pool = new Pool(program, visit);
+      for (int round = 0; round < ROUNDS; round++) {
+        pool.playRound();
+      }
+    }
+  }
 
-      Eventually.expect(
-          "the site to answer for " + program,
-          () -> {
-            far.run(program.sql(program.read, ours, 0));
-            return !"postgres".equals(far.parameters.get("tidemark.source"));
-          });
-      home.run(program.sql(program.missed, ours, 15));
-      List<String> errors = program.run(far, ours);
-      for (int tries = 0; tries < 5 && RawClient.valuesIn(errors).equals("53000"); tries++) {
-        errors = program.run(far, ours);
+  /** A commit at home, between two tokens. */
+  private record Commit(long afterTs, long throughTs) {}
+
+  /** One program's connections, and all that has happened to its table. */
+  private final class Pool {
+    private final SaveProgram program;
+    private final Visit visit;
+    private final SaveRule rule = new SaveRule();
+    private final List<RawClient> clients = new ArrayList<>();
+    private final Map<Integer, Row> rows = new TreeMap<>();
+    private final List<Commit> commits = new ArrayList<>();
+    private final List<String> story = new ArrayList<>();
+
+    /** It covers the commits that the site was last kept from. */
+    private long sealedTs;
+
+    Pool(SaveProgram program, Visit visit) throws IOException {
+      this.program = program;
+      this.visit = visit;
+      for (int i = program.below(3); i >= 0; i--) {
+        clients.add(visit.connect());
       }
-      if (RawClient.valuesIn(errors).equals("40001")) {
-        refusals.incrementAndGet();
-        errors = program.run(far, ours);
+      story.add(program.schema().lines().findFirst().orElseThrow());
+      for (int i = 0; i < 6; i++) {
+        commitAtHome();
       }
-      String rows = "SELECT k, v, note, copied FROM @ ORDER BY k";
-      String left = RawClient.valuesIn(home.run(program.sql(rows, ours, 0)));
-      String expected = RawClient.valuesIn(home.run(program.sql(rows, theirs, 0)));
-      return errors.isEmpty() && left.equals(expected)
-          ? ""
-          : "\nseed %d, %s gives {%s %s} for %s".formatted(seed, program, errors, left, expected);
+    }
+
+    void playRound() throws Exception {
+      Form form = program.pick(List.of(Form.QUERIES, Form.PREPARED));
+      List<Query> queries = Stream.generate(program::query).limit(1 + program.below(4)).toList();
+      visit.cache(form, queries.stream().map(Query::sql).toList());
+      long heldTs = shop.fronted.position();
+      for (RawClient client : clients) {
+        handToken(client, heldTs);
+      }
+      visit.gate.holdLog();
+      story.add("-- the log is held");
+      Map<Integer, Row> old = new TreeMap<>(rows);
+      Set<Integer> missed = new HashSet<>();
+      for (int i = program.below(4); i > 0; i--) {
+        long afterTs = shop.fronted.position();
+        missed.add(commitAtHome());
+        commits.add(new Commit(afterTs, shop.fronted.position()));
+      }
+      sealedTs = visit.gate.seal();
+      for (Query query : queries) {
+        read(program.below(clients.size()), query, form, old, missed);
+      }
+      if (program.below(2) == 0) {
+        visit.gate.releaseLog();
+        story.add("-- the log has come");
+      }
+      for (int i = 1 + program.below(5); i > 0; i--) {
+        write(program.below(clients.size()));
+      }
+      for (int connection = 0; connection < clients.size(); connection++) {
+        endTransaction(connection);
+      }
+    }
+
+    /** Gives the key that it has changed. */
+    private int commitAtHome() throws IOException {
+      Change change = program.changeAtHome(rows);
+      story.add("home: " + change.sql());
+      visit.atHome(change.sql());
+      apply(change);
+      return change.write().key();
+    }
+
+    private void read(
+        int connection, Query query, Form form, Map<Integer, Row> old, Set<Integer> missed)
+        throws IOException {
+      RawClient client = clients.get(connection);
+      if (client.status == 'I' && program.below(3) == 0) {
+        send(connection, Form.QUERIES, List.of("BEGIN"));
+      }
+      long sentNanos = System.nanoTime();
+      assertEquals("", firstErrorIn(send(connection, form, List.of(query.sql()))), this::told);
+      // A read that follows a refusal goes home, and may refresh what later ones get.
+      String label = client.parameters.get("tidemark.snapshot");
+      boolean isFresh = label.isEmpty() || Long.parseLong(label) >= sealedTs;
+      story.add(isFresh ? "-- that was fresh" : "-- that lacked the held commits");
+      rule.onRead(
+          connection,
+          query.read(),
+          client.status == 'T',
+          sentNanos,
+          isFresh ? rows : old,
+          rows,
+          isFresh ? Set.of() : missed);
+    }
+
+    private void write(int connection) throws Exception {
+      Change change = program.change(rows);
+      boolean isBlock = clients.get(connection).status == 'I' && program.below(3) == 0;
+      List<String> statements =
+          isBlock ? List.of("BEGIN", change.sql(), "COMMIT") : List.of(change.sql());
+      Form form = program.pick(List.of(Form.values()));
+      List<String> replies = visit.aheadOfLog(() -> send(connection, form, statements));
+      Verdict verdict = rule.on(connection, change.write());
+      verdicts.merge(verdict, 1, Integer::sum);
+      boolean isRefused = !firstErrorIn(replies).isEmpty();
+      assertNotEquals(isRefused ? Verdict.PASSES : Verdict.REFUSED, verdict, this::told);
+      endTransaction(connection);
+      if (isRefused) {
+        Refusal refusal = Refusal.in(replies);
+        assertTrue(
+            !refusal.isOfWholeTable()
+                && refusal.table().startsWith("public." + program.table())
+                && commits.stream()
+                    .anyMatch(commit -> refusal.namesCommitIn(commit.afterTs, commit.throughTs)),
+            this::told);
+        rule.onWritten(change.write().key());
+      } else {
+        apply(change);
+      }
+      assertEquals(expectedDump(), visit.atHome(program.dump()), this::told);
+      if (program.below(3) == 0) {
+        readFresh(connection);
+      }
+    }
+
+    private void readFresh(int connection) throws Exception {
+      handToken(clients.get(connection), shop.fronted.position());
+      read(connection, program.query(), Form.QUERIES, rows, Set.of());
+      endTransaction(connection);
+    }
+
+    private void endTransaction(int connection) throws IOException {
+      if (clients.get(connection).status != 'I') {
+        assertEquals(
+            "", firstErrorIn(send(connection, Form.QUERIES, List.of("COMMIT"))), this::told);
+      }
+      rule.onTransactionEnd(connection);
+    }
+
+    private void apply(Change change) {
+      rows.compute(change.write().key(), (_, _) -> change.row());
+      rule.onWritten(change.write().key());
+    }
+
+    private String expectedDump() {
+      return rows.entrySet().stream()
+          .map(
+              row ->
+                  "%d %d %d %d"
+                      .formatted(
+                          row.getKey(),
+                          row.getValue().group(),
+                          row.getValue().value(),
+                          row.getValue().count()))
+          .collect(Collectors.joining(" "));
+    }
+
+    private List<String> send(int connection, Form form, List<String> statements)
+        throws IOException {
+      List<String> replies = form.send(clients.get(connection), statements);
+      story.add(
+          "%d, as %s: %s %s"
+              .formatted(
+                  connection,
+                  form,
+                  statements,
+                  replies.stream().filter(line -> line.startsWith("E ")).toList()));
+      return replies;
+    }
+
+    private String told() {
+      return String.join("\n", story) + "\n";
     }
   }
 }

@@ -26,9 +26,6 @@ final class SessionComparison implements AutoCloseable {
 
   private static final Duration PATIENCE = Duration.ofSeconds(15);
 
-  /** By then a site has looked whether a read has missed a commit. */
-  private static final Duration SECOND_LOOK = Duration.ofSeconds(1);
-
   /** What a session that has ended must give up. A site's reads take no locks on tables. */
   private static final String LOCKS =
       """
@@ -61,11 +58,6 @@ final class SessionComparison implements AutoCloseable {
       return site.stream().anyMatch(line -> line.contains("C=53000"));
     }
 
-    private boolean blamesRead() {
-      return site.stream()
-          .anyMatch(line -> line.matches(".*C=40001 .* had changed when the site read it.*"));
-    }
-
     private static List<String> from(List<String> lines, int at) {
       return lines.subList(at, Math.min(lines.size(), at + 4));
     }
@@ -80,7 +72,6 @@ final class SessionComparison implements AutoCloseable {
   private final Session admin;
   private final long lastOid;
   private int runs;
-  private int replays;
   private boolean needsSequences;
   private boolean isSchemaChanged;
   private boolean hasPervasive;
@@ -102,20 +93,7 @@ final class SessionComparison implements AutoCloseable {
     }
   }
 
-  /**
-   * A site can take a commit just after a read for one that the read has missed. A program that is
-   * refused for that must not differ at all once no other session follows a read so closely. Only a
-   * few are played again, so that such refusals cannot grow unseen.
-   */
   Optional<Difference> compare(List<SessionStep> program) throws Exception {
-    Optional<Difference> found = compare(program, Duration.ZERO);
-    boolean mayBeChance =
-        found.filter(Difference::blamesRead).isPresent() && ++replays <= 3 + runs / 40;
-    return mayBeChance ? compare(program, SECOND_LOOK) : found;
-  }
-
-  private Optional<Difference> compare(List<SessionStep> program, Duration betweenSessions)
-      throws Exception {
     runs++;
     needsSequences = program.toString().matches(".*(lastval|currval).*");
     if (hasPervasive != program.toString().matches(".*(===|tenancy).*")) {
@@ -137,9 +115,6 @@ final class SessionComparison implements AutoCloseable {
     }
     try (Run site = new Run(fronted.port(Fronted.FAR))) {
       for (int i = 0; i < steps.size(); i++) {
-        if (i > 0 && !steps.get(i).session().equals(steps.get(i - 1).session())) {
-          Thread.sleep(betweenSessions);
-        }
         List<String> seen = site.play(steps.get(i), expected.get(i));
         stepsCompared++;
         if (!seen.equals(expected.get(i))) {

@@ -888,27 +888,6 @@ class StandbyTest {
   }
 
   @Test
-  void norCanOneOfATableThatIsNotMirroredLongAfterwards() throws Exception {
-    String read = "SELECT n FROM left_out WHERE id = 1";
-    Eventually.expect(
-        "a stale read from the standby",
-        () -> {
-          awaitStandby();
-          run(standby, "SELECT pg_wal_replay_pause(), pg_sleep(0.1)");
-          try {
-            fronted.direct("UPDATE left_out SET n = n + 10 WHERE id = 1");
-            return !value(read).equals(fronted.direct(read));
-          } finally {
-            run(standby, "SELECT pg_wal_replay_resume()");
-          }
-        });
-    Thread.sleep(5_500);
-    assertEquals("40001", value("UPDATE left_out SET n = 2 WHERE id = 1"));
-    value(read);
-    assertEquals("", value("UPDATE left_out SET n = 0 WHERE id = 1"));
-  }
-
-  @Test
   void aReadOnlyTransactionKeepsOneSnapshotThere() throws Exception {
     String read = "SELECT moves FROM account WHERE id = 1";
     String first = beginOnStandby(read);

@@ -1,11 +1,13 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidemark.e2e.postgres.RawClient.valuesIn;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -14,18 +16,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.testkit.FreePorts;
-import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /**
  * A session that reads on the site's standby, and then writes, fails only if it missed a commit.
  */
 class StandbyWritersTest {
-  private static final String SEARCH =
-      "to_tsvector('simple', n::text) @@ to_tsquery('simple', '0')";
+  /** Sites can neither run a query with it nor keep the answer. */
+  private static final String ONLY_THERE = " AND random() < 2";
+
+  private static final String FIRST_ROW = "SELECT * FROM mirrored WHERE id = 1" + ONLY_THERE;
 
   private static Fronted fronted;
   private static Postgres standby;
@@ -43,10 +47,10 @@ class StandbyWritersTest {
             2,
             8,
             """
-            CREATE TABLE mirrored (id int PRIMARY KEY, n int);
-            CREATE TABLE left_out (id int PRIMARY KEY, n int, spare int, obsolete int);
+            CREATE TABLE mirrored (id int PRIMARY KEY, n int, spare int, obsolete int);
+            CREATE TABLE left_out (id int PRIMARY KEY, n int);
             INSERT INTO mirrored SELECT generate_series(1, 99), 0;
-            INSERT INTO left_out TABLE mirrored;
+            INSERT INTO left_out SELECT id, n FROM mirrored;
             CREATE TABLE whole (id int PRIMARY KEY, n int) PARTITION BY RANGE (id);
             CREATE TABLE part PARTITION OF whole DEFAULT;
             CREATE TABLE elder (id int PRIMARY KEY, n int);
@@ -81,138 +85,111 @@ class StandbyWritersTest {
   }
 
   @Test
-  void itsOwnInsertIsNoCommitThatItsCountHasMissed() throws Exception {
-    readOnStandby("SELECT count(*) FROM left_out");
-    assertEquals("", value("INSERT INTO left_out VALUES (100, 0)"));
-    assertEquals("", value("UPDATE left_out SET n = 1 WHERE id = 1"));
+  void aSessionsOwnInsertIsNoCommitThatItsCountHasMissed() throws Exception {
+    readOnStandby("SELECT count(*) FROM mirrored WHERE true" + ONLY_THERE);
+    assertEquals("", value("INSERT INTO mirrored VALUES (100, 0)"));
+    assertEquals("", value("UPDATE mirrored SET n = 1 WHERE id = 100"));
   }
 
   @Test
-  void norAreTheRowsThatItHasNotFetched() throws Exception {
+  void theRowsThatASessionHasNotFetchedAreNotStale() throws Exception {
     Eventually.expect(
         "the standby to give the first row",
         () -> {
           client.exchange(
-              RawClient.parse("", "SELECT * FROM left_out WHERE id > 50 ORDER BY id"),
+              RawClient.parse(
+                  "", "SELECT * FROM mirrored WHERE id > 50" + ONLY_THERE + " ORDER BY id"),
               RawClient.bind("", ""),
               FramedMessage.execute("", 1),
               FramedMessage.SYNC);
           return source().equals("standby");
         });
-    assertEquals("", value("UPDATE left_out SET n = 2 WHERE id = 51"));
+    assertEquals("", value("UPDATE mirrored SET n = 2 WHERE id = 52"));
   }
 
   @Test
-  void norIsItsOwnMigration() throws Exception {
+  void aSessionsOwnMigrationIsNoCommitThatItHasMissed() throws Exception {
     readRows("count(spare)", 12);
-    assertEquals("", value("ALTER TABLE left_out DROP spare"));
-    assertEquals("", value("DELETE FROM left_out WHERE id = 98"));
+    assertEquals("", value("ALTER TABLE mirrored DROP spare"));
+    assertEquals("", value("DELETE FROM mirrored WHERE id = 98"));
   }
 
   @Test
   void aMigrationDoesNotLockOutTheCheckOfItsOwnCommit() throws Exception {
     readRows("id, n", 12);
     assertEquals("", value("BEGIN"));
-    assertEquals("", value("ALTER TABLE left_out ALTER n SET DEFAULT 7"));
-    assertEquals("", value("UPDATE left_out SET n = 3 WHERE id = 1"));
+    assertEquals("", value("ALTER TABLE mirrored ALTER n SET DEFAULT 7"));
+    assertEquals("", value("UPDATE mirrored SET n = 3 WHERE id = 1"));
     assertEquals("", value("COMMIT"));
   }
 
-  @Test
-  void aColumnThatIsAddedLaterWasNotMissed() throws Exception {
-    AtomicInteger columns = new AtomicInteger();
-    // Any news of the catalog just after the read, even of statistics, leaves that unproved.
-    Eventually.expect(
-        "a write after a later migration",
-        () -> {
-          disconnect();
-          connect();
-          readRows("*", 1);
-          awaitLogPastReads();
-          fronted.direct(
-              "ALTER TABLE left_out ADD later_%d int".formatted(columns.incrementAndGet()));
-          catchUp();
-          return value("UPDATE left_out SET n = 4 WHERE id = 1").isEmpty();
-        });
-  }
-
-  @Test
-  void butItHidesNoChangeThatWas() throws Exception {
-    readMissing("UPDATE left_out SET n = n + 10 WHERE id = 1");
-    awaitLogPastReads();
-    fronted.direct("ALTER TABLE left_out ADD hiding int");
-    catchUp();
-    assertEquals("40001", value("UPDATE left_out SET n = 5 WHERE id = 1"));
-  }
-
-  @KnownBug(failsWith = "but was: <40001>")
-  void anIncrementOfAPartitionsRowNeedsNoFreshRead() throws Exception {
-    readMissing("SELECT n FROM part WHERE id = 1 AND random() < 2", "UPDATE part SET n = n + 10");
-    assertEquals("", value("UPDATE part SET n = n + 1 WHERE id = 1"));
-  }
-
   @ParameterizedTest
-  @CsvSource({"part,part", "part,whole", "heir,elder", "elder,heir"})
-  void norDoesAnotherNameOfTheSameRow(String read, String written) throws Exception {
-    readMissing(
-        "SELECT n FROM " + read + " WHERE id = 1 AND random() < 2",
-        "UPDATE " + written + " SET n = n + 10");
-    assertEquals("40001", value("UPDATE " + written + " SET n = 1 WHERE id = 1"));
+  @ValueSource(strings = {"ADD later int", "DROP obsolete"})
+  void aLaterMigrationWasNotMissed(String change) throws Exception {
+    readOnStandby(FIRST_ROW);
+    fronted.closeReads();
+    fronted.direct("ALTER TABLE mirrored " + change);
+    catchUp();
+    assertEquals(
+        List.of("C UPDATE 1|", "Z I"), client.run("UPDATE mirrored SET n = 4 WHERE id = 1"));
+  }
+
+  @Test
+  void aLaterMigrationHidesNoChangeThatWasMissed() throws Exception {
+    assertTrue(readBehind(FIRST_ROW, "UPDATE mirrored SET n = n + 10 WHERE id = 1"));
+    fronted.closeReads();
+    fronted.direct("ALTER TABLE mirrored ADD hiding int");
+    catchUp();
+    assertEquals("40001", value("UPDATE mirrored SET n = 5 WHERE id = 1"));
   }
 
   @Test
   void aColumnThatWasAddedBeforeTheReadIsMissed() throws Exception {
-    readMissing("ALTER TABLE left_out ADD missed_# int DEFAULT 1");
-    awaitLogPastReads();
-    assertEquals("40001", value("DELETE FROM left_out WHERE id = 1"));
+    assertTrue(readBehind(FIRST_ROW, "ALTER TABLE mirrored ADD missed int DEFAULT 1"));
+    assertEquals("40001", value("DELETE FROM mirrored WHERE id = 1"));
   }
 
-  @KnownBug(failsWith = "40001")
-  void aColumnThatIsDroppedLaterWasNotMissed() throws Exception {
-    fronted.direct("ALTER TABLE left_out ADD IF NOT EXISTS obsolete int");
-    readRows("id, obsolete", 1);
-    awaitLogPastReads();
-    fronted.direct("ALTER TABLE left_out DROP obsolete");
-    catchUp();
-    assertEquals("", value("UPDATE left_out SET n = 6 WHERE id = 1"));
+  @ParameterizedTest
+  @ValueSource(strings = {"part", "whole"})
+  void anIncrementOfAPartitionsRowNeedsNoFreshRead(String table) throws Exception {
+    var _ =
+        readBehind(
+            "SELECT n FROM " + table + " WHERE id = 1" + ONLY_THERE, "UPDATE part SET n = n + 10");
+    assertEquals("", value("UPDATE " + table + " SET n = n + 1 WHERE id = 1"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"part,part", "part,whole", "whole,part", "heir,elder", "elder,heir"})
+  void aStaleRowCannotBeSavedUnderAnotherName(String read, String written) throws Exception {
+    boolean isStale =
+        readBehind(
+            "SELECT n FROM " + read + " WHERE id = 1" + ONLY_THERE,
+            "UPDATE " + written + " SET n = n + 10");
+    assertEquals(isStale ? "40001" : "", value("UPDATE " + written + " SET n = 1 WHERE id = 1"));
   }
 
   @Test
-  void itsFirstWriteMayFollowDozensOfOldReads() throws Exception {
-    readRows("id, n", 24);
-    outliveReads();
-    assertEquals("", value("UPDATE left_out SET n = 7 WHERE id = 99"));
-  }
-
-  @KnownBug(failsWith = "40001")
-  void orAnyNumberOfThem() throws Exception {
+  void aWriteMayFollowAnyNumberOfReads() throws Exception {
     readRows("id, n", 70);
-    outliveReads();
-    assertEquals("", value("UPDATE left_out SET n = 8 WHERE id = 99"));
+    assertEquals("", value("UPDATE mirrored SET n = 8 WHERE id = 1"));
   }
 
   @Test
-  void onceItHasWrittenItReadsUnmirroredTablesAtHome() throws Exception {
+  void onlyAReadOnlyTransactionReadsUnmirroredTablesOnTheStandby() throws Exception {
     String read = "SELECT n FROM left_out WHERE id = 2";
-    value("SELECT pg_is_in_recovery()");
-    readOnStandby(read);
-    assertEquals("", value("INSERT INTO mirrored VALUES (100, 0)"));
-    for (int i = 0; i < 5; i++) {
-      readOnStandby("SELECT count(*) FROM mirrored WHERE random() < 2 AND " + SEARCH);
-      assertEquals("0", value(read));
-      assertEquals("postgres", source());
-    }
+    assertFalse(readBehind(read, "UPDATE left_out SET n = n + 10"));
+    assertEquals("", value("UPDATE left_out SET n = 11 WHERE id = 2"));
     value("BEGIN READ ONLY");
     readOnStandby(read);
   }
 
   private void readRows(String columns, int rows) throws Exception {
     for (int id = 1; id <= rows; id++) {
-      readOnStandby("SELECT %s FROM left_out WHERE id = %d".formatted(columns, id));
+      readOnStandby("SELECT %s FROM mirrored WHERE id = %d%s".formatted(columns, id, ONLY_THERE));
     }
   }
 
-  /** On a busy machine, any one try may go home. */
+  /** Reads go home until the standby has caught up with the last migration. */
   private void readOnStandby(String sql) throws Exception {
     Eventually.expect(
         "the standby to answer " + sql,
@@ -222,39 +199,25 @@ class StandbyWritersTest {
         });
   }
 
-  /** A {@code #} in the change stands for the number of the try. */
-  private void readMissing(String change) throws Exception {
-    readMissing("SELECT * FROM left_out WHERE id = 1", change);
-  }
-
-  private void readMissing(String read, String change) throws Exception {
-    AtomicInteger tries = new AtomicInteger();
-    Eventually.expect(
-        "a stale read from the standby",
-        () -> {
-          catchUp();
-          readOnStandby("SELECT id FROM left_out WHERE id = 2");
-          StandbyTest.run(standby, "SELECT pg_wal_replay_pause(), pg_sleep(0.1)");
-          try {
-            fronted.direct(change.replace("#", "" + tries.incrementAndGet()));
-            return !value(read).equals(StandbyTest.run(fronted.server(), read));
-          } finally {
-            StandbyTest.run(standby, "SELECT pg_wal_replay_resume()");
-          }
-        });
-  }
-
-  /** For 5 s a session keeps any number of reads. */
-  private void outliveReads() throws Exception {
-    Thread.sleep(5_000);
-    awaitLogPastReads();
-  }
-
-  /** A session looks at the log twice a second, and shows no sign of it. */
-  private void awaitLogPastReads() throws Exception {
-    catchUp();
-    Thread.sleep(2_000);
-    catchUp();
+  /** Reads while the standby and the site lack a change, and gives whether the answer does too. */
+  private boolean readBehind(String read, String change) throws Exception {
+    try (Gate gate = fronted.gate()) {
+      gate.releaseLog();
+      readOnStandby("SELECT id FROM mirrored WHERE id = 2" + ONLY_THERE);
+      StandbyTest.run(standby, "SELECT pg_wal_replay_pause()");
+      try {
+        Eventually.expect(
+            "the standby to pause",
+            () ->
+                StandbyTest.run(standby, "SELECT pg_get_wal_replay_pause_state()")
+                    .equals("paused"));
+        gate.holdLog();
+        fronted.direct(change);
+        return !value(read).equals(StandbyTest.run(fronted.server(), read));
+      } finally {
+        StandbyTest.run(standby, "SELECT pg_wal_replay_resume()");
+      }
+    }
   }
 
   private void catchUp() throws Exception {

@@ -21,8 +21,6 @@ final class ToldOutcomes {
   private static final String EXPECTED_ERRORS =
       "0800[67]|53000|57014|57P01|72000|22012|25001|25P0[12]|3B001|42703";
 
-  private static final String STALE_READ = "40001 .* had changed when the site read it";
-
   private final List<String> story = new ArrayList<>();
   private final List<String> faults = new ArrayList<>();
   private final Deque<Group> unanswered = new ArrayDeque<>();
@@ -42,7 +40,7 @@ final class ToldOutcomes {
   private final List<Integer> savepoints = new ArrayList<>();
   private boolean isInBlock;
 
-  /** Others write all the time, so any read that the site can answer may miss a commit. */
+  /** Such a read has its writes checked. None may be refused, since no other writes its rows. */
   private boolean mayHaveReadStale;
 
   private int answeredInGroup;
@@ -129,9 +127,7 @@ final class ToldOutcomes {
   private void fail(FramedMessage error) {
     story.add("< " + error.field('V') + " " + error.field('C') + " " + error.field('M'));
     errors.add(error.field('C'));
-    boolean isRefusal =
-        mayHaveReadStale && (error.field('C') + " " + error.field('M')).matches(STALE_READ);
-    if (!isRefusal && !error.field('C').matches(EXPECTED_ERRORS)) {
+    if (!error.field('C').matches(EXPECTED_ERRORS)) {
       faults.add("nothing explains " + story.getLast());
     }
     rows.clear();

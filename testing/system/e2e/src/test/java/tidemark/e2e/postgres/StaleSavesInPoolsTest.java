@@ -1,0 +1,257 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tidemark.e2e.postgres.RawClient.valuesIn;
+import static tidemark.e2e.postgres.Shop.ADD;
+import static tidemark.e2e.postgres.Shop.KEPT;
+import static tidemark.e2e.postgres.Shop.RAISE;
+import static tidemark.e2e.postgres.Shop.ROW;
+import static tidemark.e2e.postgres.Shop.ROWS;
+import static tidemark.e2e.postgres.Shop.SAVE;
+import static tidemark.e2e.postgres.Shop.TOTAL;
+import static tidemark.e2e.postgres.Visit.errorsOf;
+import static tidemark.e2e.postgres.Visit.firstErrorIn;
+import static tidemark.e2e.postgres.Visit.isCached;
+
+import java.util.List;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.harness.Eventually;
+
+/** Whose reads a write answers for, and which commits a read has not missed. */
+class StaleSavesInPoolsTest extends ShopTest {
+  private static final String SAVE_AGAIN = "UPDATE cart SET total = 2 WHERE id = 1";
+
+  @Override
+  int roundTripMillis() {
+    return 60;
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anotherConnectionCannotReplaceAValueThatAReadByKeyHasMissed(Form form) throws Exception {
+    String putBack = "UPDATE cart SET total = 0, note = 'mine' WHERE id = 1";
+    for (List<String> save :
+        List.of(List.of(SAVE), List.of(putBack), List.of("BEGIN", SAVE, "COMMIT"))) {
+      for (boolean isLogHeld : List.of(false, true)) {
+        try (Visit visit = shop.visit()) {
+          RawClient mate = visit.connect();
+          visit.keepsLogHeld = isLogHeld;
+          visit.readStale(ROW, ADD, form);
+          visit.assertNamesTheMissedCommit(visit.aheadOfLog(() -> form.send(mate, save)));
+          assertEquals("10", visit.atHome(TOTAL));
+        }
+      }
+    }
+  }
+
+  @Test
+  void theSameSaveOnAnotherConnectionIsRefusedAgainUntilThatReadsTheRow() throws Exception {
+    try (Visit visit = shop.visit()) {
+      RawClient mate = visit.connect();
+      visit.readStale(ROW, ADD);
+      assertEquals(REFUSED, errorsOf(mate, SAVE));
+      assertEquals(REFUSED, errorsOf(mate, SAVE));
+      assertEquals("10", valuesIn(mate.run(TOTAL)));
+      assertEquals("", errorsOf(mate, SAVE));
+    }
+  }
+
+  @Test
+  void aRetryMayReadOnOneConnectionAndSaveOnAnother() throws Exception {
+    try (Visit visit = shop.visit()) {
+      RawClient mate = visit.connect();
+      visit.readStale(TOTAL, ADD);
+      assertEquals(REFUSED, errorsOf(mate, SAVE));
+      assertEquals("10", valuesIn(visit.far.run(TOTAL)));
+      Eventually.expect(
+          "the retry to pass",
+          () -> errorsOf(mate, "UPDATE cart SET total = 11 WHERE id = 1").isEmpty());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        RAISE,
+        "UPDATE cart SET note = 'mine' WHERE id = 1",
+        "UPDATE cart SET total = 1 WHERE id = 2",
+        SAVE + " AND version = 1"
+      })
+  void anotherConnectionMayWriteWhatReplacesNoMissedValue(String write) throws Exception {
+    try (Visit visit = shop.visit()) {
+      RawClient mate = visit.connect();
+      visit.readStale(ROW, ADD);
+      assertEquals("", errorsOf(mate, write));
+    }
+  }
+
+  @Test
+  void aConnectionThatHasReadTheRowSinceAnswersOnlyForItsOwnRead() throws Exception {
+    try (Visit visit = shop.visit()) {
+      RawClient mate = visit.connect();
+      visit.readStale(ROW, ADD);
+      assertEquals("10", visit.readFresh(mate, TOTAL));
+      assertEquals("", errorsOf(mate, SAVE));
+    }
+  }
+
+  @Test
+  void anotherRoleDoesNotAnswerForARead() throws Exception {
+    String stranger = shop.newRole();
+    try (Visit visit = shop.visit()) {
+      RawClient other = visit.connect(stranger);
+      visit.readStale(ROW, ADD);
+      assertEquals("", errorsOf(other, SAVE));
+    }
+  }
+
+  @Test
+  void aBlindWriterGetsThroughBesideAWatcherWhoseReadsAreAllStale() throws Exception {
+    try (Visit visit = shop.visit()) {
+      RawClient mate = visit.connect();
+      String errors = REFUSED;
+      for (int turn = 0; turn < 4 && errors.equals(REFUSED); turn++) {
+        visit.readStale(TOTAL, ADD);
+        errors = errorsOf(mate, SAVE);
+      }
+      assertEquals("", errors);
+    }
+  }
+
+  @Test
+  void aRowsOnlyWriterIsNotRefusedForThoseWhoWatchIt() throws Exception {
+    try (Visit visit = shop.visit()) {
+      RawClient writer = visit.connect();
+      visit.cache(Form.QUERIES, List.of(ROW));
+      for (int turn = 1; turn <= 6; turn++) {
+        writer.send(
+            RawClient.query(
+                "UPDATE cart SET total = %d, note = 'mine' WHERE id = 1".formatted(turn % 2)));
+        visit.far.run(ROW);
+        assertEquals("", firstErrorIn(writer.until("Z")));
+      }
+    }
+  }
+
+  @Test
+  void aWritersOwnCommitDoesNotCountAgainstItThoughAWatcherHasMissedThat() throws Exception {
+    try (Visit visit = shop.visit()) {
+      RawClient writer = visit.connect();
+      visit.cache(Form.QUERIES, List.of(TOTAL));
+      visit.atHome("BEGIN; " + ROW + " FOR UPDATE");
+      Future<String> first = writer.runAside(SAVE);
+      visit.awaitBlocked();
+      visit.gate.holdProofs();
+      assertEquals("0", valuesIn(visit.far.run(TOTAL)));
+      visit.atHome("COMMIT");
+      assertEquals("", first.get());
+      visit.gate.releaseProofs();
+      assertEquals("", errorsOf(writer, SAVE_AGAIN));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {TOTAL, KEPT})
+  void aPoolsOwnNextWriteIsNotOneThatItsReadHasMissed(String read) throws Exception {
+    try (Visit visit = shop.visit()) {
+      RawClient mate = visit.connect();
+      readWithoutProof(visit, read);
+      assertEquals("", visit.aheadOfLog(() -> errorsOf(mate, SAVE)));
+      assertEquals("", visit.errorsOf(SAVE_AGAIN));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SELECT * FROM cart WHERE id = 1 | UPDATE cart SET total = total + 1 WHERE id = 1 | UPDATE cart SET note = 'seen' WHERE id = 1
+          SELECT count(*) FROM cart WHERE total = 0 | UPDATE cart SET total = 1 WHERE id = 1 | DELETE FROM cart WHERE id = 1
+          SELECT count(*) FROM cart WHERE total = 0 | INSERT INTO cart (id, total) VALUES (4, 0) | DELETE FROM cart
+          SELECT * FROM many | INSERT INTO many SELECT generate_series(1, 5000) | UPDATE many SET n = 1 WHERE id = 1
+          """)
+  void aConnectionsOwnLaterCommitIsNoneThatItMissed(String read, String first, String second)
+      throws Exception {
+    try (Visit visit = shop.visit()) {
+      readWithoutProof(visit, read);
+      assertEquals("", visit.aheadOfLog(() -> visit.errorsOf(first)));
+      assertEquals("", visit.errorsOf(second));
+    }
+  }
+
+  /** Leaves the site with no position that came after the read. */
+  private static void readWithoutProof(Visit visit, String read) throws Exception {
+    visit.cache(Form.QUERIES, List.of(read));
+    visit.gate.holdLog().holdProofs();
+    assertEquals("", visit.errorsOf(read));
+    assertTrue(isCached(visit.far));
+  }
+
+  @Test
+  void aRaceThatADirectConnectionWouldLoseTooIsLeftAlone() throws Exception {
+    try (Visit visit = shop.visit()) {
+      visit.cache(Form.QUERIES, List.of(TOTAL));
+      assertEquals("", visit.errorsOf("BEGIN", TOTAL));
+      assertTrue(isCached(visit.far));
+      shop.fronted.closeReads();
+      visit.atHome(ADD);
+      visit.gate.releaseLog();
+      assertEquals("", visit.errorsOf(SAVE, "COMMIT"));
+    }
+  }
+
+  @Test
+  void aLaterCommitThatSharesASealWithAMissedOneIsNotMissed() throws Exception {
+    try (Visit visit = shop.visit()) {
+      String old = visit.atHome(ROWS);
+      visit.cache(Form.QUERIES, List.of(ROWS));
+      try (AutoCloseable _ = visit.stopStream()) {
+        visit.atHome(ADD);
+        assertEquals(old, valuesIn(visit.far.run(ROWS)));
+        assertEquals("", visit.errorsOf("UPDATE cart_lot SET net = 1"));
+        visit.atHome("UPDATE cart SET total = total + 10");
+      }
+      visit.gate.releaseLog();
+      assertEquals("", visit.errorsOf("UPDATE cart SET total = 1 WHERE id = 2"));
+      assertEquals(REFUSED, visit.errorsOf(SAVE));
+    }
+  }
+
+  @Test
+  void aRetrySeesTheMissedCommitOnAnyConnectionOfItsRole() throws Exception {
+    try (Visit visit = shop.visit()) {
+      RawClient mate = visit.connect();
+      visit.keepsLogHeld = true;
+      visit.readStaleInTransaction(TOTAL, ADD, Form.QUERIES);
+      assertEquals(REFUSED, visit.aheadOfLog(() -> visit.errorsOf(SAVE, "ROLLBACK")));
+      assertEquals("10", valuesIn(mate.run("BEGIN; " + TOTAL)));
+      assertEquals("", errorsOf(mate, SAVE + "; COMMIT"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        TOTAL,
+        KEPT,
+        "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; " + TOTAL + "; COMMIT"
+      })
+  void aRetryIsFreshThoughTheRowHasChangedAgain(String read) throws Exception {
+    try (Visit visit = shop.visit()) {
+      visit.readStale(read, ADD);
+      visit.cache(Form.QUERIES, List.of(read));
+      assertEquals(REFUSED, visit.errorsOf(SAVE));
+      visit.commitUnseen(ADD);
+      assertEquals(visit.atHome(read), valuesIn(visit.far.run(read)));
+      assertEquals("", visit.errorsOf("UPDATE cart SET total = 21 WHERE id = 1"));
+    }
+  }
+}
