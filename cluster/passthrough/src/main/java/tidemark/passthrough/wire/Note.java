@@ -3,6 +3,7 @@ package tidemark.passthrough.wire;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -300,25 +301,27 @@ public sealed interface Note {
    *
    * @param id rises with each of a session's
    * @param tables the oids of those whose change the site has to hear of, by a {@link Touched}
-   * @param target the oid of the table that the statement names, or 0
-   * @param isTargetSpared whether the statement's own rows there, which its tag counts, are
+   * @param targets the oids of the tables that its mutations name
+   * @param spared those of them in which the mutations' own rows, which the tags count, are
    *     harmless
    * @param rows those whose change fails the statement
    */
   record Suspects(
-      long id, List<Long> tables, long target, boolean isTargetSpared, List<StaleRows> rows)
+      long id, List<Long> tables, List<Long> targets, List<Long> spared, List<StaleRows> rows)
       implements Note {
     private void writeFields(ByteWriter out) {
-      out.varLong(id).list(tables, (table, to) -> to.varLong(table));
-      out.varLong(target).bool(isTargetSpared).list(rows, StaleRows::writeTo);
+      out.varLong(id);
+      Stream.of(tables, targets, spared)
+          .forEach(oids -> out.list(oids, (oid, to) -> to.varLong(oid)));
+      out.list(rows, StaleRows::writeTo);
     }
 
     private static Suspects readFields(ByteReader in) {
       return new Suspects(
           in.varLong(),
           in.list(ByteReader::varLong),
-          in.varLong(),
-          in.bool(),
+          in.list(ByteReader::varLong),
+          in.list(ByteReader::varLong),
           in.list(StaleRows::readFrom));
     }
   }
@@ -330,7 +333,7 @@ public sealed interface Note {
    * The statement has changed some of its {@link Suspects#tables}. Nothing more runs or commits
    * until a {@link Recheck} has come.
    *
-   * @param isTagExact whether it has changed just as many of its target's rows as its tag says
+   * @param isTagExact whether it has changed just as many rows of its targets as its tags say
    */
   record Touched(long id, List<Long> tables, boolean isTagExact, Stage stage) implements Note {
     /** How far the statement has come. */

@@ -132,20 +132,22 @@ public final class Imprint {
   }
 
   /**
-   * Whether an update may give one of these columns another value than a stored row has.
+   * Those of some columns to which an update may give another value than a stored row has.
    *
    * @param row null if it is not known
    */
-  public boolean mayReplace(long columns, byte @Nullable [] row) {
+  public long replacedAmong(long columns, byte @Nullable [] row) {
     @Nullable Object @Nullable [] values = row == null ? null : table.decode(row, 0, row.length);
     return table
         .visiblePositions()
         .filter(i -> (columns & changedColumns & Table.bit(i)) != 0)
-        .anyMatch(
+        .filter(
             i ->
                 values == null
                     || !(after.get(i) instanceof Bounds.Among given
-                        && given.admits(Keys.of(values[i]))));
+                        && given.admits(Keys.of(values[i]))))
+        .mapToLong(Table::bit)
+        .reduce(0, (one, other) -> one | other);
   }
 
   /** The primary key of the one row that it updates or deletes; null if there may be others. */

@@ -19,13 +19,21 @@ public final class Selection {
   private final long columns;
   private final List<Bounds> bounds;
 
-  /** Whether it shows every row that is within those bounds. */
+  /** Whether it shows every row that is within those bounds, but for its limit. */
   private final boolean isExact;
+
+  private final boolean mayStopEarly;
 
   private final boolean isJoin;
 
   private Selection(
-      Targets.Target target, long columns, List<Bounds> bounds, boolean isExact, boolean isJoin) {
+      Targets.Target target,
+      long columns,
+      List<Bounds> bounds,
+      boolean isExact,
+      boolean mayStopEarly,
+      boolean isJoin) {
+    this.mayStopEarly = mayStopEarly;
     this.target = target;
     this.columns = columns;
     this.bounds = bounds;
@@ -62,13 +70,13 @@ public final class Selection {
         reader.narrow(bounds, select.where(), alias)
             && !isJoin
             && select.distinctOn().isEmpty()
-            && select.offset() == null
-            && (select.limit() == null || hasUniqueKey(target.table(), bounds));
+            && select.offset() == null;
+    boolean mayStopEarly = select.limit() != null && !hasUniqueKey(target.table(), bounds);
     long columns = 0;
     for (Command.Item item : select.items()) {
       columns |= columnsOf(item.node(), alias, target.table());
     }
-    return new Selection(target, columns, bounds, isExact, isJoin);
+    return new Selection(target, columns, bounds, isExact, mayStopEarly, isJoin);
   }
 
   private static boolean hasUniqueKey(Table table, List<Bounds> bounds) {
@@ -122,9 +130,10 @@ public final class Selection {
   }
 
   /** Whether it shows this stored row, if that is there. */
-  public boolean keeps(byte[] row) {
+  public boolean keeps(byte[] row, long rowsGiven) {
     @Nullable Object[] values = target.table().decode(row, 0, row.length);
     return isExact
+        && (!mayStopEarly || rowsGiven == 0)
         && IntStream.range(0, bounds.size())
             .filter(i -> !(bounds.get(i) instanceof Bounds.Any))
             .allMatch(

@@ -21,6 +21,7 @@ public final class Targets {
   /**
    * A mirrored table as PostgreSQL knows it.
    *
+   * @param readers the grantees of {@code SELECT}; null if a policy may hide rows from them
    * @param numbers its {@code attnum} for each column
    * @param generated the positions of the generated columns
    */
@@ -29,12 +30,17 @@ public final class Targets {
       long oid,
       String schema,
       String name,
-      boolean hasPolicies,
+      @Nullable Set<Long> readers,
       List<Integer> numbers,
       List<Integer> generated) {
     /** That of its primary index, by which the site knows it. */
     public int id() {
       return table.primaryKey().id();
+    }
+
+    /** The columns of its primary key, as {@link Table#bit}s. */
+    public long keyColumns() {
+      return table.primaryKey().columns().stream().mapToLong(Table::bit).reduce(0, (a, b) -> a | b);
     }
 
     public String fullName() {
@@ -89,6 +95,12 @@ public final class Targets {
     return null;
   }
 
+  /** Whether a role may read all of a table. */
+  public boolean mayRead(String role, Target table) {
+    Definitions.Role known = Definitions.of(catalog).roles().get(role);
+    return known != null && table.readers != null && known.isGranted(table.readers);
+  }
+
   /** By the id of its primary index. */
   public @Nullable Target ofTable(int id) {
     if (byId.isEmpty()) {
@@ -114,7 +126,7 @@ public final class Targets {
         columns.stream().mapToLong(ColumnSource::table).max().orElse(0),
         schema,
         name,
-        mirrored.security() != null,
+        mirrored.security() == null ? mirrored.readers() : null,
         columns.stream().map(ColumnSource::number).toList(),
         IntStream.range(0, columns.size())
             .filter(position -> columns.get(position).isGenerated())

@@ -230,7 +230,7 @@ class OverlapTest {
   }
 
   private Targets.Target target() {
-    return new Targets.Target(table(), 1, "public", "t", false, List.of(1, 2, 3, 4, 5), List.of());
+    return new Targets.Target(table(), 1, "public", "t", null, List.of(1, 2, 3, 4, 5), List.of());
   }
 
   private Table table() {

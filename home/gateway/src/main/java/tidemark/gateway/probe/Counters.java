@@ -57,8 +57,10 @@ public final class Counters {
       return updated != 0 || deleted != 0 || isUncounted;
     }
 
-    public boolean isOfExactly(long rows) {
-      return !isUncounted && inserted + updated + deleted == rows;
+    /** Whether these come to just so many rows together. */
+    public static boolean areOfExactly(List<Change> changes, long rows) {
+      return changes.stream().noneMatch(Change::isUncounted)
+          && changes.stream().mapToLong(it -> it.inserted + it.updated + it.deleted).sum() == rows;
     }
   }
 

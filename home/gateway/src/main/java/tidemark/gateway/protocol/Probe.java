@@ -146,6 +146,9 @@ final class Probe {
     suspects = Objects.requireNonNullElse(revised.remove(sent.id()), sent);
     tables = new LinkedHashSet<>(suspects.tables());
     suspects.rows().forEach(stale -> tables.add(stale.table()));
+    if (!tables.isEmpty()) {
+      tables.addAll(suspects.targets());
+    }
     owesPosition = true;
     position = 0;
     expectMore();
@@ -463,15 +466,15 @@ final class Probe {
       refuse(hit);
       return;
     }
-    long target = suspects().target();
     boolean isTagExact =
         subject == Subject.STATEMENT
-            && tables.contains(target)
-            && after.since(before, target).isOfExactly(taggedRows);
+            && Counters.Change.areOfExactly(
+                suspects().targets().stream().map(table -> after.since(before, table)).toList(),
+                taggedRows);
     List<Long> touched =
         suspects().tables().stream()
             .filter(table -> after.since(before, table).isAny())
-            .filter(table -> !(table == target && isTagExact && suspects().isTargetSpared()))
+            .filter(table -> !(isTagExact && suspects().spared().contains(table)))
             .toList();
     if (isRechecked || touched.isEmpty()) {
       end();

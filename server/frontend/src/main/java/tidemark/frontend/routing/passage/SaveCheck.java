@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
+import tidemark.frontend.queries.Tallies;
 import tidemark.frontend.routing.proofs.ActingRole;
 import tidemark.frontend.routing.requests.RoutedStatement;
 import tidemark.frontend.routing.requests.WaitingMessage;
@@ -18,6 +19,7 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.StaleRows;
 import tidemark.sql.imprint.Selection;
+import tidemark.sql.imprint.Targets;
 
 /**
  * A {@link Passage}'s side of the check on stale saves. It sends each statement's suspects, and
@@ -56,7 +58,15 @@ final class SaveCheck {
 
   SaveCheck(RoutedSession client) {
     this.client = client;
-    writes = new SessionWrites(client.reads);
+    writes = new SessionWrites(client.reads, this::mayRead);
+  }
+
+  /** The session may have taken another role in PostgreSQL, but can always go back to its own. */
+  private boolean mayRead(Targets.Target table) {
+    Targets targets = client.routing.targetsAt(0);
+    return targets != null
+        && targets.mayRead(client.admission.login().user(), table)
+        && targets.mayRead(ActingRole.of(client.state.settings).name(), table);
   }
 
   /** Some requests are about to be sent together. */
@@ -79,14 +89,14 @@ final class SaveCheck {
     if (traits.isInert) {
       return reply -> noteEnd(traits, reply);
     }
-    SentStatement sent = SentStatement.read(client, text, statement, bind);
-    Write write = sent == null ? null : sent.asWrite();
-    Selection selection = sent == null ? null : sent.asSelection();
-    if (traits.writes && !traits.isData && write == null) {
+    List<SentStatement> sent = SentStatement.allOf(client, text, statement, bind);
+    List<Write> mutations = SentStatement.writesAmong(sent);
+    Selection selection = sent.size() == 1 ? sent.getFirst().asSelection() : null;
+    if (traits.writes && !traits.isData && sent.isEmpty()) {
       writes.onMigration();
     }
     boolean onlyReads = traits.hasNoWrite && traits.isData;
-    Note suspects = writes.onSend(write, onlyReads, !traits.onlyReads && !hasAskedPosition);
+    Note suspects = writes.onSend(mutations, onlyReads, !traits.onlyReads && !hasAskedPosition);
     if (suspects != null) {
       hasAskedPosition |= !traits.onlyReads;
       send.accept(suspects);
@@ -94,8 +104,8 @@ final class SaveCheck {
     long sentNanos = client.routing.nowNanos();
     return reply -> {
       String tag = tagOf(reply);
-      if (write != null && !tag.isEmpty()) {
-        writes.onWritten(write);
+      if (selection == null && !tag.isEmpty()) {
+        mutations.forEach(write -> client.reads.onWritten(write.target().id()));
       } else if (selection != null && tag.startsWith("SELECT ")) {
         client.reads.addPassed(selection, Long.parseLong(tag.substring(7)), sentNanos);
       }
@@ -173,17 +183,23 @@ final class SaveCheck {
    * @param text that of the statement that has failed, if it is known
    */
   void onError(FramedMessage error, @Nullable Text text) {
-    if (error.field('M').equals(StaleRows.REFUSAL)) {
-      String table = writes.onRefused(FramedMessage.toText(error.field('D')));
-      Text shown = text != null ? text : new Text("COMMIT", null);
-      client.routing.tallies.onRefusedSave(
-          client
-              .routing
-              .tallies
-              .ofShown(shown.shown(), shown.kind())
-              .sentBy(ActingRole.userOf(client.state.settings)),
-          table == null ? "" : table);
+    if (!error.field('M').equals(StaleRows.REFUSAL)) {
+      return;
     }
+    Targets.Target table = writes.onRefused(FramedMessage.toText(error.field('D')));
+    Targets targets = client.routing.targetsAt(0);
+    if (table != null && targets != null) {
+      // A table that has been emptied has a new id.
+      Targets.Target now = targets.find(table.name(), List.of(table.schema()));
+      client.reads.onRefused((now != null ? now : table).id());
+    }
+    Text shown = text != null ? text : new Text("COMMIT", null);
+    Tallies tallies = client.routing.tallies;
+    tallies.onRefusedSave(
+        tallies
+            .ofShown(shown.shown(), shown.kind())
+            .sentBy(ActingRole.userOf(client.state.settings)),
+        table == null ? "" : table.fullName());
   }
 
   /** Nothing is under way, and no transaction is open in PostgreSQL. */

@@ -1,6 +1,7 @@
 package tidemark.frontend.routing.passage;
 
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,18 +21,17 @@ import tidemark.sql.imprint.Targets;
 import tidemark.sql.plan.Parsed;
 import tidemark.sql.syntax.Statement;
 
-/**
- * The one query or mutation of a message that is passed through, as the site's grammar reads it.
- */
+/** A query or a mutation that is passed through, as the site's grammar reads it. */
 record SentStatement(
     Statement.Plannable statement,
     List<? extends @Nullable Object> values,
-    Targets targets,
-    Verdicts.View view,
-    long nowMicros) {
+    RoutedSession client,
+    Targets targets) {
 
-  /** Null if the site cannot read it, or if the message has several. */
-  static @Nullable SentStatement read(
+  private static final int MAX_STATEMENTS = 32;
+
+  /** Those of one message. There are none unless the site can read all of it. */
+  static List<SentStatement> allOf(
       RoutedSession client,
       Text text,
       @Nullable RoutedStatement prepared,
@@ -42,40 +42,63 @@ record SentStatement(
         || text.sql.length() > Shape.LONG_WEIGHT
         || !client.state.settings.readsAsWeDo
         || (text.declaredTypes != null && (prepared == null || bind == null))) {
-      return null;
+      return List.of();
     }
+    List<SentStatement> all = new ArrayList<>(1);
     try {
-      List<Parsed> planned =
-          SentWrites.statementsOf(text, prepared == null ? null : prepared.types()).stream()
-              .filter(parsed -> !isInert(parsed.statement()))
-              .toList();
-      return planned.size() == 1
-              && planned.getFirst().statement() instanceof Statement.Plannable one
-          ? new SentStatement(
-              one,
-              bind == null ? planned.getFirst().literals() : BindValues.given(bind),
-              targets,
-              client.state.settings.view(client.routing.verdicts),
-              client.routing.backend.nowMicros())
-          : null;
+      for (Parsed parsed :
+          SentWrites.statementsOf(text, prepared == null ? null : prepared.types())) {
+        if (parsed.statement() instanceof Statement.Plannable one
+            && one.kind() != Statement.Kind.DEFINITION
+            && all.size() < MAX_STATEMENTS) {
+          all.add(
+              new SentStatement(
+                  one, bind == null ? parsed.literals() : BindValues.given(bind), client, targets));
+        } else if (!isInert(parsed.statement())) {
+          return List.of();
+        }
+      }
+      return all;
     } catch (SqlException outsideOurSql) {
-      return null;
+      return List.of();
     }
   }
 
   private static boolean isInert(Statement statement) {
     return statement instanceof Statement.Begin
         || statement instanceof Statement.Commit
+        || statement instanceof Statement.Rollback
         || (statement instanceof Statement.SetParameter set && !set.name().equals("search_path"));
   }
 
-  /** Null unless it is a mutation of a table that the site has. */
-  @Nullable Write asWrite() {
-    if (statement.kind() != Statement.Kind.MUTATION) {
-      return null;
+  /** None unless the site knows the table of each mutation. */
+  static List<Write> writesAmong(List<SentStatement> statements) {
+    List<Write> writes = new ArrayList<>(1);
+    for (SentStatement each : statements) {
+      if (each.statement.kind() == Statement.Kind.MUTATION) {
+        Write write = each.asWrite();
+        if (write == null) {
+          return List.of();
+        }
+        writes.add(write);
+      }
     }
+    return writes;
+  }
+
+  private Verdicts.View view() {
+    return client.state.settings.view(client.routing.verdicts);
+  }
+
+  private @Nullable Write asWrite() {
     Shape shape = statement.shape();
-    Targets.Target target = targets.find(Imprints.targetOf(shape), view.viewer.searchPath());
+    String name = Imprints.targetOf(shape);
+    Targets.Target target = targets.find(name, view().viewer.searchPath());
+    Targets asRead = client.reads.lastTargets();
+    if (target == null && asRead != null) {
+      // A table is passed through for a while after some migrations.
+      target = asRead.find(name, view().viewer.searchPath());
+    }
     return target == null
         ? null
         : new Write(
@@ -85,12 +108,12 @@ record SentStatement(
                 shape,
                 values,
                 target.table(),
-                nowMicros,
-                Objects.requireNonNullElse(view.zone, ZoneOffset.UTC)));
+                client.routing.backend.nowMicros(),
+                Objects.requireNonNullElse(view().zone, ZoneOffset.UTC)));
   }
 
   /** Null unless it is a query that starts from such a table. */
   @Nullable Selection asSelection() {
-    return Selection.of(statement.shape(), values, targets, view.viewer.searchPath());
+    return Selection.of(statement.shape(), values, targets, view().viewer.searchPath());
   }
 }

@@ -19,7 +19,7 @@ import tidemark.sql.catalog.Origin;
 public record ActingRole(String name, String user, @Nullable String id) {
   private static final long READ_ALL_STATS = 3375;
 
-  static ActingRole of(PostgresSettings settings) {
+  public static ActingRole of(PostgresSettings settings) {
     String user = userOf(settings);
     String role = Objects.requireNonNullElse(settings.get("role"), "none");
     return new ActingRole(role.equals("none") ? user : role, user, settings.get(Profile.ROLE_ID));

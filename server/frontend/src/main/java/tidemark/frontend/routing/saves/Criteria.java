@@ -17,10 +17,11 @@ import tidemark.sql.syntax.Lexemes;
  * goes by words, and errs wide.
  *
  * @param names all by which it may choose or sort, and those of its tables
+ * @param shown all of which its answer may be made
  * @param isAbridged whether it may pass over rows without showing them, as a total or a top ten
  *     does
  */
-record Criteria(Set<String> names, boolean isAbridged) {
+record Criteria(Set<String> names, Set<String> shown, boolean isAbridged) {
   private static final String ALL = "*";
   private static final int CACHED_CHARS = 1 << 20;
   private static final LoadingCache<String, Criteria> CACHE =
@@ -36,13 +37,21 @@ record Criteria(Set<String> names, boolean isAbridged) {
 
   /** As {@link Table#bit}s. A table that it does not name lies behind a view or a function. */
   long columnsIn(Target target) {
-    if (names.contains(ALL) || !names.contains(target.name())) {
+    return columnsAmong(names, target);
+  }
+
+  long shownIn(Target target) {
+    return columnsAmong(shown, target);
+  }
+
+  private long columnsAmong(Set<String> some, Target target) {
+    if (some.contains(ALL) || !names.contains(target.name())) {
       return Rows.ALL_COLUMNS;
     }
     long columns = 0;
     for (int position = 0; position < target.table().columns().size(); position++) {
       columns |=
-          names.contains(target.table().columns().get(position).name()) ? Table.bit(position) : 0;
+          some.contains(target.table().columns().get(position).name()) ? Table.bit(position) : 0;
     }
     return columns;
   }
@@ -74,7 +83,15 @@ record Criteria(Set<String> names, boolean isAbridged) {
             || after.has("select")
             || hasAny(words, "group", "distinct", "offset")
             || (words.has("order") && hasAny(words, "limit", "fetch"));
-    return new Criteria(names, isAbridged);
+    Set<String> shown = new HashSet<>();
+    addNames(list, shown);
+    // A function may be given a whole row, and a subquery may rename columns.
+    if (before.has("select")
+        || after.has("select")
+        || items.stream().anyMatch(item -> item.at(item.size() - 1).is(ALL) || item.has("("))) {
+      shown.add(ALL);
+    }
+    return new Criteria(names, shown, isAbridged);
   }
 
   /** The numbers by which {@code ORDER BY} or {@code GROUP BY} may name items. */

@@ -4,12 +4,15 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
+import tidemark.core.Keys;
 import tidemark.core.Rows;
 import tidemark.sql.Call;
 import tidemark.sql.ResultRows;
 import tidemark.sql.ScanFilters;
 import tidemark.sql.Scanned;
+import tidemark.sql.Shape;
 import tidemark.sql.footprint.TablePart;
 import tidemark.sql.plan.Query;
 
@@ -29,13 +32,13 @@ public sealed interface Extent {
 
   /** Of a query that Tidemark has run. */
   record Run(Query query, Call call, List<Scanned> ranges, ResultRows rows) implements Extent {
-    private record Question(String sql, ByteBuffer arguments) {}
+    private record Question(Shape shape, ByteBuffer arguments, String timeZone) {}
 
     private static final int MAX_BYTES_OF_NONE = 8;
 
     @Override
     public Object question() {
-      return new Question(sql(), ByteBuffer.wrap(call.arguments()));
+      return new Question(call.shape(), ByteBuffer.wrap(call.arguments()), call.timeZone());
     }
 
     @Override
@@ -48,6 +51,12 @@ public sealed interface Extent {
     public ScanFilters filters() {
       ScanFilters own = query.filters(call);
       return ranges.stream().allMatch(query::mayHaveRead) ? own : keepingAll(_ -> Rows.ALL_COLUMNS);
+    }
+
+    /** Whether some row of the answer has all the values of a primary key. */
+    boolean hasKey(byte[] key) {
+      List<@Nullable Object> values = Keys.decode(key);
+      return rows.decode().stream().anyMatch(row -> row.containsAll(values));
     }
 
     /** A count, a total or an {@code EXISTS} says so by its one value. */

@@ -40,8 +40,12 @@ record Mark(Target table, Subject subject, Missed missed, Read read, boolean end
     }
   }
 
-  /** Any new one with these values at these positions, where the read showed a row or none. */
-  record NewRow(int table, List<Integer> columns, List<Object> values) implements Subject {}
+  /**
+   * Any new one with these values at these positions, where the read wrongly showed a row or none.
+   *
+   * @param cause the row that it showed, or should have
+   */
+  record NewRow(Row cause, List<Integer> columns, List<Object> values) implements Subject {}
 
   /**
    * More than the log can name.
@@ -79,8 +83,9 @@ record Mark(Target table, Subject subject, Missed missed, Read read, boolean end
    * What is kept of the {@link SiteRead}.
    *
    * @param chosenBy the columns by which it chose or sorted its rows
+   * @param shown those that its answer may have been made of
    */
-  record Read(Object question, long chosenBy, long answeredNanos, long transaction) {}
+  record Read(Object question, long chosenBy, long shown, long answeredNanos, long transaction) {}
 
   /** This mark, standing for an earlier one of the same rows too. */
   Mark after(Mark earlier) {
@@ -96,30 +101,64 @@ record Mark(Target table, Subject subject, Missed missed, Read read, boolean end
         new Read(
             read.question,
             read.chosenBy | earlier.read.chosenBy,
+            read.shown | earlier.read.shown,
             read.answeredNanos,
             Math.max(read.transaction, earlier.read.transaction)),
         endsWithRepeat);
   }
 
-  Mark of(Subject other) {
-    return new Mark(table, other, missed, read, endsWithRepeat);
+  /** The same for all of its table. No read repeats that of such a mark. */
+  Mark widened(long throughTs) {
+    return new Mark(
+        table,
+        new Unnamed(table.id(), null),
+        Missed.anythingThrough(throughTs),
+        new Read(Unnamed.class, read.chosenBy, read.shown, read.answeredNanos, read.transaction),
+        false);
+  }
+
+  /** The same as if only these columns had changed, and had been shown. */
+  Mark onlyIn(long columns) {
+    return new Mark(
+        table,
+        subject,
+        new Missed(missed.commitTs, missed.token, columns, missed.exists, missed.isUpdate),
+        read,
+        false);
+  }
+
+  /** The primary key of the row that a later read has to show; null if there is no such row. */
+  byte @Nullable [] key() {
+    return switch (subject) {
+      case Row row -> row.key;
+      case NewRow like -> like.cause.key;
+      case Unnamed _ -> null;
+    };
+  }
+
+  /** The columns of which the client has been given wrong values. */
+  long missedAndShown() {
+    return missed.columns & read.shown & ~table.keyColumns();
   }
 
   /** What home probes for. A row that has no plain key stands for its whole table. */
-  StaleRows toProbe() {
+  StaleRows toProbe(boolean showsKey) {
     Index key = table.table().primaryKey();
     return switch (subject) {
       case Row row
           when key.forms().stream().allMatch(KeyForm::isPlain)
               && key.columns().stream().noneMatch(position -> columnAt(position).isHidden()) ->
-          toProbe(key.columns(), Keys.decode(row.key), missed.exists);
-      case NewRow like -> toProbe(like.columns, like.values, false);
-      default -> toProbe(List.of(), List.of(), true);
+          toProbe(key.columns(), Keys.decode(row.key), missed.exists, showsKey);
+      case NewRow like -> toProbe(like.columns, like.values, false, showsKey);
+      default -> toProbe(List.of(), List.of(), true, false);
     };
   }
 
   private StaleRows toProbe(
-      List<Integer> positions, List<? extends @Nullable Object> values, boolean exists) {
+      List<Integer> positions,
+      List<? extends @Nullable Object> values,
+      boolean exists,
+      boolean showsKey) {
     List<String> texts =
         IntStream.range(0, positions.size())
             .mapToObj(
@@ -131,9 +170,9 @@ record Mark(Target table, Subject subject, Missed missed, Read read, boolean end
             .toList();
     String names =
         positions.stream().map(each -> columnAt(each).name()).collect(Collectors.joining(", "));
-    // A policy may hide the row from the role, and its key with it.
+
     String row =
-        positions.isEmpty() || table.hasPolicies()
+        positions.isEmpty() || !showsKey
             ? ""
             : ", row (%s)=(%s)".formatted(names, String.join(", ", texts));
     String what =

@@ -1,6 +1,7 @@
 package tidemark.frontend.routing.saves;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,7 +25,9 @@ import tidemark.sql.imprint.Targets.Target;
 final class Misses {
   private static final int MAX_ROWS = 1_000;
 
-  /** What the missed commits did to one row. */
+  private record RowInScan(Mark.Row row, int scan) {}
+
+  /** What the missed commits did to one row, as one scan sees it. */
   private static final class History {
     final Target table;
     long firstCommitTs = Long.MAX_VALUE;
@@ -71,7 +74,7 @@ final class Misses {
 
   private final SiteRead read;
   private final long throughTs;
-  private final Map<Mark.Row, History> rows = new LinkedHashMap<>();
+  private final Map<RowInScan, History> rows = new LinkedHashMap<>();
   private final Set<Integer> unnamed = new LinkedHashSet<>();
 
   /** All that it has found, and those of updated rows that were read by their keys. */
@@ -129,14 +132,15 @@ final class Misses {
     List<KeyChange> changes = sight.missedBy(scanned, filters, read.throughTs(), throughTs);
     for (KeyChange change : changes == null ? List.<KeyChange>of() : changes) {
       Mark.Row row = new Mark.Row(target.id(), target.table().primaryKeyIn(index, change.key()));
-      History history = rows.computeIfAbsent(row, _ -> new History(target));
+      History history =
+          rows.computeIfAbsent(new RowInScan(row, scanned.scan()), _ -> new History(target));
       history.add(change, filters, scanned.scan());
       history.isReadByKey |= read.isOneKey(scanned.range());
       history.pinned = filters.pinnedColumns(scanned.scan()) | fixedBy(scanned, index);
     }
     if (changes == null || rows.size() > MAX_ROWS) {
       unnamed.add(target.id());
-      rows.keySet().removeIf(row -> row.table() == target.id());
+      rows.keySet().removeIf(each -> each.row.table() == target.id());
     }
   }
 
@@ -164,9 +168,19 @@ final class Misses {
                     new Mark.Read(
                         question,
                         criteria.columnsIn(table),
+                        criteria.shownIn(table),
                         read.answeredNanos(),
                         read.transaction()));
-    rows.forEach((row, history) -> mark(row, history, readOf.apply(history.table)));
+    Set<Mark.Row> left = new HashSet<>();
+    rows.forEach(
+        (each, history) -> {
+          if (mayHaveLeft(each.row, history, readOf.apply(history.table), criteria)) {
+            left.add(each.row);
+          }
+        });
+    rows.forEach(
+        (each, history) ->
+            mark(each.row, history, readOf.apply(history.table), !left.contains(each.row)));
     for (int id : unnamed) {
       Target table = read.targets().ofTable(id);
       if (table != null) {
@@ -177,21 +191,31 @@ final class Misses {
     return this;
   }
 
-  private void mark(Mark.Row row, History history, Mark.Read origin) {
+  /** Whether the same query may no longer show a row that is still in its table. */
+  private boolean mayHaveLeft(Mark.Row row, History history, Mark.Read origin, Criteria criteria) {
+    if (!history.exists || !history.wasKept) {
+      return false;
+    }
+    return criteria.isAbridged() && read.extent() instanceof Extent.Run run && history.isKept
+        ? (history.columns & origin.chosenBy()) != 0 && run.hasKey(row.key())
+        : !history.isKept;
+  }
+
+  private void mark(Mark.Row row, History history, Mark.Read origin, boolean endsWithRepeat) {
     boolean isUpdate = history.existed && history.exists;
     Mark.Missed missed =
         new Mark.Missed(history.commitTs, history.token, history.columns, history.exists, isUpdate);
-    Mark mark = new Mark(history.table, row, missed, origin, history.isKept || !history.exists);
+    Mark mark = new Mark(history.table, row, missed, origin, endsWithRepeat);
     marks.add(mark);
     if (history.isReadByKey && isUpdate) {
       byKey.add(mark);
     }
     if (history.wasKept != history.isKept && (history.wasKept || read.extent().showsNone())) {
-      marks.add(new Mark(history.table, like(history), missed, origin, true));
+      marks.add(new Mark(history.table, like(row, history), missed, origin, true));
     }
   }
 
-  private static Mark.NewRow like(History history) {
+  private static Mark.NewRow like(Mark.Row cause, History history) {
     List<Integer> columns = new ArrayList<>();
     List<Object> values = new ArrayList<>();
     Table table = history.table.table();
@@ -208,6 +232,6 @@ final class Misses {
         values.add(value);
       }
     }
-    return new Mark.NewRow(history.table.id(), columns, values);
+    return new Mark.NewRow(cause, columns, values);
   }
 }

@@ -12,14 +12,14 @@ record PassedRead(Selection selection, long rows, long sentNanos, long answeredN
     implements Reread {
   @Override
   public boolean shows(Mark mark, byte @Nullable [] row) {
-    if (!(mark.subject() instanceof Mark.Row marked)
+    byte[] key = mark.key();
+    if (key == null
         || mark.table().id() != selection.target().id()
         || mark.read().answeredNanos() - sentNanos > 0) {
       return false;
     }
     boolean exists = mark.missed().exists();
-    return (!exists || selection.givesAll(mark.missed().columns()))
-        && (selection.hasSought(marked.key(), exists, rows)
-            || (row != null && selection.keeps(row)));
+    return (!exists || selection.givesAll(mark.missedAndShown()))
+        && (selection.hasSought(key, exists, rows) || (row != null && selection.keeps(row, rows)));
   }
 }

@@ -2,6 +2,7 @@ package tidemark.frontend.routing.saves;
 
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import tidemark.origin.LogSight;
 import tidemark.origin.Read;
 import tidemark.sql.Scanned;
 import tidemark.sql.imprint.Selection;
+import tidemark.sql.imprint.Targets;
 
 /** What one session has read in the site, and which of those rows it got wrong. */
 public final class SessionReads {
@@ -31,9 +33,6 @@ public final class SessionReads {
   private static final int MAX_KEYS_OF_READ = 16;
   private static final int BYTES_OF_ENTRY = 200;
 
-  /** The question of the marks that stand for too many others. No read repeats it. */
-  private static final Object OVERFLOW = new Object();
-
   final ReadSweep sweep;
   final String role;
   private final LongSupplier transaction;
@@ -45,6 +44,7 @@ public final class SessionReads {
   /** By the question of the read that made them. */
   private final Map<Object, Map<Mark.Subject, Mark>> marks = new LinkedHashMap<>();
 
+  private @Nullable Targets lastTargets;
   private int markCount;
   private boolean isHeld;
   private boolean isClosed;
@@ -67,7 +67,13 @@ public final class SessionReads {
     return (long) BYTES_OF_ENTRY * (unresolved.size() + rereads.size() + markCount);
   }
 
+  /** Of the catalog of its last read; null if it has made none. */
+  public @Nullable Targets lastTargets() {
+    return lastTargets;
+  }
+
   public void add(SiteRead read) {
+    lastTargets = read.targets();
     remember(read);
     if (read.isFresh()) {
       endRepeated(read);
@@ -177,20 +183,12 @@ public final class SessionReads {
   }
 
   private void widenMarks() {
-    List<Mark> all = marks().toList();
+    List<Mark> all = marksAt(sweep.nowNanos()).toList();
     marks.clear();
     markCount = 0;
-    long latestNanos = sweep.nowNanos();
-    for (Mark mark : all) {
-      keep(
-          new Mark(
-              mark.table(),
-              new Mark.Unnamed(mark.table().id(), null),
-              Mark.Missed.anythingThrough(mark.missed().commitTs()),
-              new Mark.Read(
-                  OVERFLOW, mark.read().chosenBy(), latestNanos, mark.read().transaction()),
-              false));
-    }
+    all.stream()
+        .sorted(Comparator.comparingLong(mark -> mark.read().answeredNanos()))
+        .forEach(mark -> keep(mark.widened(mark.missed().commitTs())));
   }
 
   private void remove(Map<Mark.Subject, Mark> some, Predicate<Mark> isOver) {
@@ -214,10 +212,11 @@ public final class SessionReads {
       rereads.remove();
     }
     isHeld = markCount > 0 || !unresolved.isEmpty() || !rereads.isEmpty();
+    lastTargets = isHeld ? lastTargets : null;
     return !isHeld;
   }
 
-  boolean isExpired(Mark mark, long nowNanos) {
+  private boolean isExpired(Mark mark, long nowNanos) {
     return isExpired(mark.read().answeredNanos(), mark.read().transaction(), nowNanos);
   }
 
@@ -225,7 +224,7 @@ public final class SessionReads {
     return nowNanos - answeredNanos > STALE_NANOS && !isOfOpenTransaction(ownTransaction);
   }
 
-  boolean isOfOpenTransaction(long number) {
+  private boolean isOfOpenTransaction(long number) {
     return !isClosed && number == transaction.getAsLong();
   }
 
@@ -233,12 +232,29 @@ public final class SessionReads {
     return unresolved;
   }
 
-  Stream<Mark> marks() {
-    return marks.values().stream().flatMap(some -> some.values().stream());
+  /** Those that hold for a write that was sent at this time. */
+  Stream<Mark> marksAt(long nanos) {
+    return marks.values().stream()
+        .flatMap(some -> some.values().stream())
+        .filter(mark -> !isExpired(mark, nanos));
+  }
+
+  boolean isStillStale(Mark mark) {
+    return isOfOpenTransaction(mark.read().transaction()) || !hasReread(mark);
+  }
+
+  /** The marked row as the log last had it; null if that is not known. */
+  byte @Nullable [] loggedRowOf(Mark mark) {
+    LogSight sight = sweep.backend.sight(0, Read.MAX_STALENESS_NANOS);
+    byte[] key = mark.key();
+    return sight == null || key == null
+        ? null
+        : sight.lastVersionOf(mark.table().id(), key, mark.missed().commitTs() - 1);
   }
 
   /** Whether it has read the marked rows again since the commit that was missed. */
-  boolean hasReread(Mark mark, byte @Nullable [] row) {
+  boolean hasReread(Mark mark) {
+    byte[] row = loggedRowOf(mark);
     for (Reread read : rereads.reversed()) {
       if (read.shows(mark, row)) {
         return true;
@@ -257,12 +273,12 @@ public final class SessionReads {
         && sweep.nowNanos() - refusedNanos < RETRY_NANOS;
   }
 
-  void onRefused(int table) {
+  public void onRefused(int table) {
     refusedTable = table;
     refusedNanos = sweep.nowNanos();
   }
 
-  void onWritten(int table) {
+  public void onWritten(int table) {
     refusedTable = table == refusedTable ? 0 : refusedTable;
   }
 }

@@ -2,16 +2,15 @@ package tidemark.frontend.routing.saves;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tidemark.origin.LogSight;
-import tidemark.origin.Read;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.StaleRows;
 import tidemark.sql.imprint.Targets.Target;
@@ -22,65 +21,45 @@ public final class SessionWrites {
   private static final int MAX_EARLY_ROWS = 64;
 
   private static final int MAX_PROBED_ROWS = 1_000;
-  private static final int MAX_OWN_UPDATES = 64;
 
   /**
-   * A statement that is on its way.
+   * A message that is on its way to run.
    *
-   * @param write null if its text does not say what it does
+   * @param writes all its mutations; none if its text does not say what it does
    * @param onlyReads whether it seems to, so that it is not worth a search for marks
    */
-  private record Sent(long id, long nanos, @Nullable Write write, boolean onlyReads) {}
+  private record Sent(long id, long nanos, List<Write> writes, boolean onlyReads) {}
 
-  /** An update by key, with a token that covers its commit. */
-  private static final class OwnUpdate {
-    final long id;
-    final Mark.Row row;
-    long token = Long.MAX_VALUE;
-
-    OwnUpdate(long id, Mark.Row row) {
-      this.id = id;
-      this.row = row;
-    }
-  }
-
-  /**
-   * What a refusal with some detail would be for.
-   *
-   * @param sharedRow null unless the stale read was another session's
-   */
-  private record Cause(Target table, SharedReads.@Nullable RoleRow sharedRow) {}
+  /** What a refusal with some detail would be for. */
+  private record Cause(Mark mark, boolean isOfOtherSession) {}
 
   private final SessionReads reads;
   private final SharedReads shared;
+  private final OtherSessions others;
+  private final Predicate<Target> mayReadKeysOf;
   private final ArrayDeque<Sent> underWay = new ArrayDeque<>(0);
-  private final ArrayDeque<OwnUpdate> ownUpdates = new ArrayDeque<>(0);
   private final Map<String, Cause> causes = new HashMap<>(0);
   private long lastId;
   private long positionToken;
 
-  public SessionWrites(SessionReads reads) {
+  public SessionWrites(SessionReads reads, Predicate<Target> mayReadKeysOf) {
     this.reads = reads;
+    this.mayReadKeysOf = mayReadKeysOf;
     shared = reads.sweep.shared;
+    others = new OtherSessions(reads);
   }
 
   /**
-   * The note that has to go before a statement; null if it needs none.
+   * The note that has to go before a message; null if it needs none.
    *
    * @param asksPosition whether it is the first of those sent together that is there to write
    */
   public Note.@Nullable Suspects onSend(
-      @Nullable Write write, boolean onlyReads, boolean asksPosition) {
+      List<Write> writes, boolean onlyReads, boolean asksPosition) {
     var _ = reads.resolveAll();
-    Sent sent = new Sent(++lastId, reads.sweep.nowNanos(), write, onlyReads);
+    Sent sent = new Sent(++lastId, reads.sweep.nowNanos(), writes, onlyReads);
     Note.Suspects suspects = suspectsOf(sent, Set.of());
-    Mark.Row row = write == null ? null : write.updatedRow();
-    if (row != null) {
-      ownUpdates.add(new OwnUpdate(sent.id, row));
-      if (ownUpdates.size() > MAX_OWN_UPDATES) {
-        ownUpdates.remove();
-      }
-    }
+    writes.forEach(write -> others.onSend(sent.id, write));
     // The position keeps this write from passing for one that the cache's earlier reads missed.
     if (suspects.tables().isEmpty()
         && suspects.rows().isEmpty()
@@ -120,8 +99,10 @@ public final class SessionWrites {
   /** Null until the reads that bear on the statement have been resolved. */
   public Note.@Nullable Recheck recheck(Note.Touched touched) {
     Sent sent = skipTo(touched.id());
-    long nowNanos = reads.sweep.nowNanos();
-    boolean awaitsOthers = underWay.stream().anyMatch(each -> awaitsOthers(each, nowNanos));
+    boolean awaitsOthers =
+        underWay.stream()
+            .anyMatch(
+                each -> each.writes.stream().anyMatch(it -> others.areAwaitedBy(it, each.nanos)));
     if (awaitsOthers) {
       shared.hurrySweeps();
     }
@@ -129,195 +110,128 @@ public final class SessionWrites {
       return null;
     }
     Set<Long> tables = Set.copyOf(touched.tables());
-    Write write = sent != null && touched.isTagExact() ? sent.write : null;
-    long nanos = sent == null ? nowNanos : sent.nanos;
     List<Mark> marks =
-        unspared(liveMarks(nanos).filter(mark -> tables.contains(mark.table().oid())), write);
-    List<StaleRows> rows = toProbe(stillStale(marks));
-    if (sent != null) {
-      rows.addAll(othersRows(sent));
-    }
+        unspared(
+            reads
+                .marksAt(sent == null ? reads.sweep.nowNanos() : sent.nanos)
+                .filter(mark -> tables.contains(mark.table().oid())),
+            sent != null && touched.isTagExact() ? sent.writes : List.of());
     List<Note.Suspects> later =
         underWay.stream()
             .filter(each -> each.id > touched.id())
             .map(each -> suspectsOf(each, tables))
             .toList();
-    return new Note.Recheck(rows, false, later);
+    return new Note.Recheck(toProbe(marks, sent), false, later);
   }
 
   /**
    * @param sideTables those that the statement is expected to change besides its own
    */
   private Note.Suspects suspectsOf(Sent sent, Set<Long> sideTables) {
-    Write write = sent.write;
-    long target = write == null ? 0 : write.target().oid();
+    List<Long> targets = sent.writes.stream().map(it -> it.target().oid()).distinct().toList();
     Set<Long> tables = new LinkedHashSet<>();
-    boolean isSpared = write != null && !awaitsOthers(sent, reads.sweep.nowNanos());
-    if (write != null && !isSpared) {
-      tables.add(target);
-    }
-    for (SiteRead read : reads.unresolved()) {
-      for (int id : read.tables()) {
-        Target table = read.targets().ofTable(id);
-        if (table != null) {
-          tables.add(table.oid());
-          isSpared = isSpared && write != null && (table.oid() != target || spares(write, read));
-        }
+    Set<Long> spared = new HashSet<>(targets);
+    for (Write write : sent.writes) {
+      if (others.areAwaitedBy(write, sent.nanos)
+          || reads.unresolved().stream().anyMatch(read -> !write.spares(read))) {
+        tables.add(write.target().oid());
+        spared.remove(write.target().oid());
       }
     }
+    for (SiteRead read : reads.unresolved()) {
+      read.forEachTable(table -> tables.add(table.oid()));
+    }
     List<Mark> expected = new ArrayList<>();
-    liveMarks(sent.nanos)
+    reads
+        .marksAt(sent.nanos)
         .forEach(
             mark -> {
               long table = mark.table().oid();
+              boolean isTarget = targets.contains(table);
               boolean isExpected =
-                  write == null ? !sent.onlyReads : table == target || sideTables.contains(table);
+                  targets.isEmpty() ? !sent.onlyReads : isTarget || sideTables.contains(table);
               if (isExpected) {
                 expected.add(mark);
               }
-              if (!isExpected || table == target) {
+              if (!isExpected || isTarget) {
                 tables.add(table);
               }
             });
-    List<Mark> marks = unspared(expected.stream(), write);
+    List<Mark> marks = unspared(expected.stream(), sent.writes);
     if (marks.size() > MAX_EARLY_ROWS) {
       marks.forEach(mark -> tables.add(mark.table().oid()));
-      return new Note.Suspects(sent.id, List.copyOf(tables), target, false, List.of());
+      spared.clear();
+      marks = List.of();
     }
-    List<StaleRows> rows = toProbe(stillStale(marks));
-    rows.addAll(othersRows(sent));
-    return new Note.Suspects(sent.id, List.copyOf(tables), target, isSpared, rows);
+    return new Note.Suspects(
+        sent.id,
+        List.copyOf(tables),
+        targets,
+        targets.stream().filter(spared::contains).toList(),
+        toProbe(marks, sent));
   }
 
-  private static boolean spares(Write write, SiteRead unresolved) {
-    return (write.additions() != 0
-            && !write.mayInsert()
-            && write.isExempt(Criteria.of(unresolved.extent().sql()).columnsIn(write.target())))
-        || !unresolved.mayHaveRowsOf(write);
-  }
-
-  private Stream<Mark> liveMarks(long nanos) {
-    return reads.marks().filter(mark -> !reads.isExpired(mark, nanos));
-  }
-
-  /** Where the log cannot name the stale rows, a write of one row names the one that matters. */
-  private static List<Mark> unspared(Stream<Mark> marks, @Nullable Write write) {
-    if (write == null) {
-      return marks.toList();
-    }
-    Mark.Row row = write.updatedRow();
+  /** Leaves the marks that some write may hit, and all of the tables that none names. */
+  private static List<Mark> unspared(Stream<Mark> marks, List<Write> writes) {
     return marks
-        .filter(mark -> !write.spares(mark))
-        .map(
-            mark ->
-                row != null && mark.subject().equals(new Mark.Unnamed(row.table(), null))
-                    ? mark.of(row)
-                    : mark)
+        .<Mark>mapMulti(
+            (mark, keep) -> {
+              boolean isNamed = false;
+              for (Write write : writes) {
+                if (write.target().oid() == mark.table().oid()) {
+                  isNamed = true;
+                  if (!write.spares(mark)) {
+                    keep.accept(write.narrow(mark));
+                  }
+                }
+              }
+              if (!isNamed) {
+                keep.accept(mark);
+              }
+            })
         .toList();
   }
 
-  private List<Mark> stillStale(List<Mark> marks) {
-    return marks.stream()
-        .filter(
-            mark ->
-                reads.isOfOpenTransaction(mark.read().transaction())
-                    || !reads.hasReread(mark, loggedRowOf(mark)))
-        .toList();
-  }
-
-  private byte @Nullable [] loggedRowOf(Mark mark) {
-    LogSight sight = reads.sweep.backend.sight(0, Read.MAX_STALENESS_NANOS);
-    return sight != null && mark.subject() instanceof Mark.Row row
-        ? sight.lastVersionOf(row.table(), row.key(), mark.missed().commitTs() - 1)
-        : null;
-  }
-
-  private List<StaleRows> toProbe(Collection<Mark> marks) {
+  private List<StaleRows> toProbe(List<Mark> marks, @Nullable Sent sent) {
     Set<StaleRows> rows = new LinkedHashSet<>();
-    for (Mark mark : marks) {
-      Mark probed =
-          marks.size() > MAX_PROBED_ROWS
-              ? new Mark(
-                  mark.table(),
-                  new Mark.Unnamed(mark.table().id(), null),
-                  Mark.Missed.anythingThrough(positionToken),
-                  mark.read(),
-                  false)
-              : mark;
-      rows.add(toProbe(probed, null));
+    List<Mark> stale = marks.stream().filter(reads::isStillStale).toList();
+    for (Mark mark : stale) {
+      Mark probed = stale.size() > MAX_PROBED_ROWS ? mark.widened(positionToken) : mark;
+      rows.add(toProbe(new Cause(probed, false)));
     }
-    return new ArrayList<>(rows);
+    if (sent != null) {
+      for (Write write : sent.writes) {
+        Mark mark = others.markAgainst(sent.id, write, sent.nanos);
+        if (mark != null) {
+          rows.add(toProbe(new Cause(mark, true)));
+        }
+      }
+    }
+    return List.copyOf(rows);
   }
 
-  private StaleRows toProbe(Mark mark, SharedReads.@Nullable RoleRow sharedRow) {
-    StaleRows rows = mark.toProbe();
-    causes.putIfAbsent(rows.detail(), new Cause(mark.table(), sharedRow));
+  private StaleRows toProbe(Cause cause) {
+    StaleRows rows = cause.mark.toProbe(mayReadKeysOf.test(cause.mark.table()));
+    if (causes.size() < 16 * MAX_PROBED_ROWS) {
+      causes.putIfAbsent(rows.detail(), cause);
+    }
     return rows;
   }
 
-  /** The row that a statement updates, if another connection's read may yet refuse that. */
-  private SharedReads.@Nullable RoleRow sharedRowOf(Sent sent) {
-    Write write = sent.write;
-    Mark.Row row = write == null || write.additions() != 0 ? null : write.updatedRow();
-    SharedReads.RoleRow key = row == null ? null : new SharedReads.RoleRow(reads.role, row);
-    return key != null && shared.mayRefuse(key, sent.nanos) ? key : null;
-  }
-
-  private boolean awaitsOthers(Sent sent, long nowNanos) {
-    SharedReads.RoleRow row = sharedRowOf(sent);
-    return row != null
-        && shared.resolvedBeforeNanos(nowNanos) - sent.nanos <= 0
-        && shared.mayHaveUnresolvedRead(row, sent.nanos);
-  }
-
-  /**
-   * Ask {@link #awaitsOthers} first, since a read is published just before it counts as resolved.
-   */
-  private List<StaleRows> othersRows(Sent sent) {
-    SharedReads.RoleRow row = sharedRowOf(sent);
-    Mark mark = row == null ? null : shared.markOf(row, sent.nanos);
-    if (mark == null || sent.write == null || hasCommitted(mark, sent)) {
-      return List.of();
-    }
-    byte[] logged = loggedRowOf(mark);
-    return sent.write.mayReplace(mark.missed().columns(), logged) && !reads.hasReread(mark, logged)
-        ? List.of(toProbe(mark, row))
-        : List.of();
-  }
-
-  /** Whether the missed commit is the session's own, or one that it has already written over. */
-  private boolean hasCommitted(Mark mark, Sent sent) {
-    return ownUpdates.stream()
-        .anyMatch(
-            own ->
-                own.id < sent.id
-                    && own.row.equals(mark.subject())
-                    && own.token >= mark.missed().token());
-  }
-
-  /** A statement has been run without an error. */
-  public void onWritten(Write write) {
-    reads.onWritten(write.target().id());
-  }
-
-  /** Gives the name of the table whose row has failed a statement, if the detail is known. */
-  public @Nullable String onRefused(String detail) {
-    ownUpdates.removeIf(own -> own.token == Long.MAX_VALUE);
+  /** Gives the table whose row has failed a statement, if the detail is known. */
+  public @Nullable Target onRefused(String detail) {
+    others.onRollback();
     Cause cause = causes.get(detail);
-    if (cause == null) {
-      return null;
+    if (cause != null && cause.isOfOtherSession && cause.mark.subject() instanceof Mark.Row row) {
+      others.onRefusedFor(row);
     }
-    reads.onRefused(cause.table.id());
-    if (cause.sharedRow != null) {
-      shared.onRefused(cause.sharedRow, reads.sweep.nowNanos());
-    }
-    return cause.table.fullName();
+    return cause == null ? null : cause.mark.table();
   }
 
   /** PostgreSQL has answered all that was sent, and is outside a transaction. */
   public void onIdle(long token) {
     underWay.clear();
     causes.clear();
-    ownUpdates.forEach(own -> own.token = Math.min(own.token, token));
+    others.onIdle(token);
   }
 }

@@ -2,6 +2,7 @@ package tidemark.frontend.routing.saves;
 
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
@@ -40,6 +41,25 @@ public record SiteRead(
     return table == null ? null : targets.ofTable(table.primaryKey().id());
   }
 
+  void forEachTable(Consumer<Targets.Target> action) {
+    for (int id : tables) {
+      Targets.Target table = targets.ofTable(id);
+      if (table != null) {
+        action.accept(table);
+      }
+    }
+  }
+
+  Targets.@Nullable Target tableWithOid(long oid) {
+    for (int id : tables) {
+      Targets.Target table = targets.ofTable(id);
+      if (table != null && table.oid() == oid) {
+        return table;
+      }
+    }
+    return null;
+  }
+
   /** Whether a range holds just one primary key, which is then its lower end. */
   boolean isOneKey(KeyRange range) {
     Table table = targets.catalog().tableOfIndex(range.indexId());
@@ -58,25 +78,28 @@ public record SiteRead(
 
   @Override
   public boolean shows(Mark mark, byte @Nullable [] row) {
-    if (throughTs < mark.missed().commitTs() || !tables.contains(mark.table().id())) {
+    if (throughTs < mark.missed().commitTs() || tableWithOid(mark.table().oid()) == null) {
       return false;
     }
     boolean isRepeat = extent.question().equals(mark.read().question());
+    byte[] key = mark.key();
     if (isRepeat && mark.endsWithRepeat()) {
       return true;
     }
-    if (!(mark.subject() instanceof Mark.Row marked && extent instanceof Extent.Run)) {
+    if (key == null || !(extent instanceof Extent.Run run) || !tables.contains(mark.table().id())) {
       return false;
     }
+    Criteria criteria = Criteria.of(extent.sql());
     List<Scanned> ranges = extent.ranges();
-    boolean showsAll = isRepeat || !Criteria.of(extent.sql()).isAbridged();
-    boolean isByKey = !ranges.isEmpty() && isOneKey(ranges.getFirst().range());
-    if (!showsAll && !isByKey) {
+    if (mark.missed().exists() && (mark.missedAndShown() & ~criteria.shownIn(mark.table())) != 0) {
       return false;
+    } else if (criteria.isAbridged() && !(isRepeat && run.hasKey(key))) {
+      // It has passed over rows, unless it is about a single one.
+      boolean isByKey = ranges.size() == 1 && isOneKey(ranges.getFirst().range());
+      ranges = isByKey ? ranges : List.of();
     }
     ScanFilters filters = extent.filters();
-    return (showsAll ? ranges : ranges.subList(0, 1))
-        .stream().anyMatch(scanned -> shows(scanned, filters, mark, marked.key(), row));
+    return ranges.stream().anyMatch(scanned -> shows(scanned, filters, mark, key, row));
   }
 
   private boolean shows(
@@ -88,7 +111,7 @@ public record SiteRead(
     if (table == null
         || index == null
         || table.primaryKey().id() != mark.table().id()
-        || (exists && (mark.missed().columns() & ~filters.columns(scanned.scan())) != 0)) {
+        || (exists && (mark.missedAndShown() & ~filters.columns(scanned.scan())) != 0)) {
       return false;
     }
     if (row == null || (!exists && isOneKey(range))) {

@@ -26,33 +26,50 @@ public record Write(Target target, @Nullable List<Imprint> imprints, long additi
     return key == null ? null : new Mark.Row(target.id(), key);
   }
 
-  /** Whether it may give some column of its {@link #updatedRow} another value than this row has. */
-  boolean mayReplace(long columns, byte @Nullable [] row) {
-    return imprints == null || imprints.getFirst().mayReplace(columns, row);
+  /** Those of some columns of its {@link #updatedRow} that it may give other values than these. */
+  long replacedAmong(long columns, byte @Nullable [] row) {
+    return imprints == null ? columns : imprints.getFirst().replacedAmong(columns, row);
   }
 
   /** Whether it only adds to rows that a read did not choose by the columns that it assigns. */
-  boolean isExempt(long chosenBy) {
+  private boolean isExempt(long chosenBy) {
     return additions != 0 && (additions & chosenBy) == 0;
   }
 
-  boolean mayInsert() {
+  private boolean mayInsert() {
     return imprints == null || imprints.stream().anyMatch(Imprint::isInsert);
+  }
+
+  /** Whether it is harmless whatever a read proves to have missed. */
+  boolean spares(SiteRead unresolved) {
+    Target read = unresolved.tableWithOid(target.oid());
+    return read == null
+        || (additions != 0
+            && !mayInsert()
+            && isExempt(Criteria.of(unresolved.extent().sql()).columnsIn(read)))
+        || !unresolved.mayHaveRowsOf(this);
   }
 
   /** Whether a mark of its table is no reason to refuse it. */
   boolean spares(Mark mark) {
-    if (mark.table().id() != target.id()) {
-      return false;
-    }
+    // A table that has been copied again has other ids, and may have other keys.
+    boolean isSame = mark.table().id() == target.id();
     boolean isExempt = isExempt(mark.read().chosenBy());
     return switch (mark.subject()) {
       case Mark.Row row ->
-          (isExempt && (mark.missed().exists() || !mayInsert())) || !mayChange(row);
-      case Mark.NewRow like -> isExempt || !mayInsert(like);
+          (isExempt && (mark.missed().exists() || !mayInsert())) || (isSame && !mayChange(row));
+      case Mark.NewRow like -> isExempt || !(isSame ? mayInsert(like) : mayInsert());
       case Mark.Unnamed(int _, SiteRead within) ->
           isExempt || (within != null && !within.mayHaveRowsOf(this));
     };
+  }
+
+  /** Where the log cannot name the stale rows, an update by key names the one that matters. */
+  Mark narrow(Mark mark) {
+    Mark.Row row = mark.subject() instanceof Mark.Unnamed ? updatedRow() : null;
+    return row == null
+        ? mark
+        : new Mark(target, row, mark.missed(), mark.read(), mark.endsWithRepeat());
   }
 
   private boolean mayChange(Mark.Row row) {

@@ -32,7 +32,7 @@ class CriteriaTest {
     tables.execute("CREATE TABLE job (id int PRIMARY KEY, tries int, rank int)");
     Table table = tables.catalog().requireTable("job");
     Targets.Target target =
-        new Targets.Target(table, 1, "public", "job", false, List.of(1, 2, 3), List.of());
+        new Targets.Target(table, 1, "public", "job", null, List.of(1, 2, 3), List.of());
 
     long columns = Criteria.of(sql).columnsIn(target);
 
