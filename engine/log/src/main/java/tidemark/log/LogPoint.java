@@ -164,18 +164,13 @@ public final class LogPoint {
     return isWhole ? missed : null;
   }
 
-  /** The last row that a key has had, if that has changed after a timestamp and is still known. */
-  public byte @Nullable [] lastVersionOf(int indexId, byte[] key, long afterTs) {
+  /** Null unless the key has changed after a timestamp, and that change is still known. */
+  public @Nullable KeyChange lastChangeOf(int indexId, byte[] key, long afterTs) {
     List<KeyChange> last = new ArrayList<>(1);
     var _ =
         new LogCheck(this, MAX_STEPS_FOR_A_PART)
             .walk(KeyRange.prefix(indexId, key), afterTs, change -> !last.add(change));
-    if (last.isEmpty()) {
-      return null;
-    }
-    KeyChange change = last.getFirst();
-    byte[] row = KeyChange.isAbsent(change.after()) ? change.knownBefore() : change.knownAfter();
-    return KeyChange.isUnknown(row) ? null : row;
+    return last.isEmpty() ? null : last.getFirst();
   }
 
   private long touchedTs(int indexId) {

@@ -47,8 +47,8 @@ public record LogSight(
     return point.missedBy(one, filters, afterTs, throughTs);
   }
 
-  public byte @Nullable [] lastVersionOf(int indexId, byte[] key, long afterTs) {
-    return point.lastVersionOf(indexId, key, afterTs);
+  public @Nullable KeyChange lastChangeOf(int indexId, byte[] key, long afterTs) {
+    return point.lastChangeOf(indexId, key, afterTs);
   }
 
   public boolean isUntouchedSince(TablePart part, long ts) {

@@ -10,7 +10,8 @@ import tidemark.core.ByteWriter;
  * @param table its oid
  * @param columns the {@code attnum}s by which the rows are found; none for the whole table
  * @param values one for each column, as PostgreSQL prints them in the ISO style and UTC
- * @param exists whether the log has left such a row, so that its absence tells of a delete
+ * @param exists whether the log has such a row, which must not be updated or deleted. Otherwise
+ *     none must be inserted.
  * @param detail what the refusal tells the client
  */
 public record StaleRows(

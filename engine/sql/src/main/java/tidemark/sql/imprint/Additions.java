@@ -120,7 +120,7 @@ public final class Additions {
         && (relation == null || relation.equals(alias));
   }
 
-  /** A subquery or a function could take the column's value away again, and a NULL would. */
+  /** A subquery could take the column's value away again, and a NULL would. */
   private boolean lacks(Node term, String column) {
     return switch (term) {
       case Node.Literal(Object value) -> value != null;
@@ -130,8 +130,21 @@ public final class Additions {
       case Node.Cast(Node operand, var target) -> isNumber(target.type()) && lacks(operand, column);
       case Node.Infix(String _, Node left, Node right) ->
           lacks(left, column) && lacks(right, column);
+      case Node.Compare(var _, Node left, Node right) ->
+          lacks(left, column) && lacks(right, column);
+      case Node.FunctionCall call -> allLack(call.arguments(), column);
+      case Node.Case(Node operand, List<Node> conditions, List<Node> results, Node otherwise) ->
+          (operand == null || lacks(operand, column))
+              && allLack(conditions, column)
+              && allLack(results, column)
+              && otherwise != null
+              && lacks(otherwise, column);
       default -> false;
     };
+  }
+
+  private boolean allLack(List<Node> terms, String column) {
+    return terms.stream().allMatch(term -> lacks(term, column));
   }
 
   private boolean isPresent(Node value) {

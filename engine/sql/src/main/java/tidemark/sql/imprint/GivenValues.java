@@ -1,5 +1,6 @@
 package tidemark.sql.imprint;
 
+import java.math.BigDecimal;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +44,8 @@ final class GivenValues {
 
   /** A column that stands before this comparison. */
   Bounds compared(Comparison comparison, Node value, Column column) {
-    Object known = valueOf(value, column.type());
+    Object known =
+        column.type() == SqlType.NUMERIC ? numericOf(value) : valueOf(value, column.type());
     if (known != null && comparison == Comparison.EQUAL) {
       return Bounds.exactly(known);
     }
@@ -56,6 +58,28 @@ final class GivenValues {
       case GREATER -> new Bounds.Between(number + 1, Long.MAX_VALUE);
       case GREATER_OR_EQUAL -> new Bounds.Between(number, Long.MAX_VALUE);
       default -> Bounds.Any.VALUE;
+    };
+  }
+
+  /** Only for a comparison, since a column may round what it stores. */
+  private @Nullable BigDecimal numericOf(Node node) {
+    if (node instanceof Node.Cast(Node operand, var target)) {
+      return target.type() == SqlType.NUMERIC && target.modifier().equals(TypeModifier.NONE)
+          ? numericOf(operand)
+          : null;
+    }
+    Object known =
+        switch (node) {
+          case Node.Literal(Object value) -> read(value, SqlType.NUMERIC);
+          case Node.Parameter(int index) when index < arguments.size() ->
+              parameter(index, SqlType.NUMERIC);
+          default -> null;
+        };
+    known = known != null ? known : valueOf(node, SqlType.BIGINT);
+    return switch (known) {
+      case Long whole -> BigDecimal.valueOf(whole);
+      case BigDecimal decimal -> decimal;
+      case null, default -> null;
     };
   }
 
@@ -103,7 +127,7 @@ final class GivenValues {
       // Another place could give it another type.
       return isUsedOnce(index) ? read(arguments.get(index), type) : null;
     }
-    return areKin(declared, type) ? read(arguments.get(index), declared) : null;
+    return declared == type || areKin(declared, type) ? read(arguments.get(index), declared) : null;
   }
 
   private boolean isUsedOnce(int index) {
@@ -127,6 +151,7 @@ final class GivenValues {
                 when type.scalar() != SqlType.DATE || ISO_DATE.matcher(text).matches() ->
                 TextFormat.parse(type, text, ZoneOffset.UTC);
             case byte[] binary -> BinaryFormat.parse(type, binary, 0, binary.length);
+            case BigDecimal decimal when type == SqlType.NUMERIC -> decimal;
             case Long integer when type.isInteger() -> integer;
             case Boolean truth when type == SqlType.BOOLEAN -> truth;
             case null, default -> null;

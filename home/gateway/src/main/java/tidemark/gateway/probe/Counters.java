@@ -53,6 +53,10 @@ public final class Counters {
       return !equals(NONE);
     }
 
+    public boolean mayAddRows() {
+      return inserted != 0 || isUncounted;
+    }
+
     public boolean mayRemoveRows() {
       return updated != 0 || deleted != 0 || isUncounted;
     }

@@ -72,17 +72,22 @@ public final class RowSearch {
 
   private record Key(long table, List<Integer> columns) {}
 
-  private final LongFunction<Counters.Change> changes;
-
-  /** Those in the tables that have changed. */
+  /** Those whose tables have had the kind of change that matters to them. */
   private final List<StaleRows> rows;
 
   private final Map<ColumnId, Column> columns = new HashMap<>();
   private @Nullable StaleRows hit;
 
   public RowSearch(List<StaleRows> stale, LongFunction<Counters.Change> changes) {
-    this.changes = changes;
-    rows = stale.stream().filter(it -> changes.apply(it.table()).isAny()).toList();
+
+    rows =
+        stale.stream()
+            .filter(
+                it ->
+                    it.exists()
+                        ? changes.apply(it.table()).mayRemoveRows()
+                        : changes.apply(it.table()).mayAddRows())
+            .toList();
     hit = rows.stream().filter(it -> it.columns().isEmpty()).findFirst().orElse(null);
   }
 
@@ -173,9 +178,9 @@ public final class RowSearch {
 
   private String valuesOf(int index, List<Column> by) {
     StaleRows stale = rows.get(index);
-    boolean isMissed = stale.exists() && changes.apply(stale.table()).mayRemoveRows();
+
     String values = forEach(by, i -> by.get(i).type.literal(stale.values().get(i)), ", ");
-    return "(%s, %s, %s)".formatted(index, isMissed, values);
+    return "(%s, %s, %s)".formatted(index, stale.exists(), values);
   }
 
   public void onRow(List<@Nullable String> row) {

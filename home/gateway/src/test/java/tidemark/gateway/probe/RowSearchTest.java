@@ -204,7 +204,7 @@ class RowSearchTest {
   }
 
   private StaleRows whole(String table) throws SQLException {
-    return new StaleRows(oidOf(table), List.of(), List.of(), false, table);
+    return new StaleRows(oidOf(table), List.of(), List.of(), true, table);
   }
 
   private long oidOf(String table) throws SQLException {

@@ -2,11 +2,14 @@ package tidemark.frontend.routing.saves;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.Rows;
+import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.imprint.Targets.Target;
 import tidemark.sql.syntax.Lexeme;
@@ -20,22 +23,56 @@ import tidemark.sql.syntax.Lexemes;
  * @param shown all of which its answer may be made
  * @param isAbridged whether it may pass over rows without showing them, as a total or a top ten
  *     does
+ * @param seeksAbsence whether it may show a row for there being none in another table
  */
-record Criteria(Set<String> names, Set<String> shown, boolean isAbridged) {
+record Criteria(Set<String> names, Set<String> shown, boolean isAbridged, boolean seeksAbsence) {
   private static final String ALL = "*";
   private static final int CACHED_CHARS = 1 << 20;
-  private static final LoadingCache<String, Criteria> CACHE =
+  private static final int MAX_VIEWS = 16;
+
+  /** By the texts of a query and of the views that it reads. */
+  private static final LoadingCache<List<String>, Criteria> CACHE =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(CACHED_CHARS)
-          .<String, Criteria>weigher((sql, _) -> sql.length())
+          .<List<String>, Criteria>weigher(
+              (texts, _) -> texts.stream().mapToInt(String::length).sum())
           .build(Criteria::read);
 
   static Criteria of(String sql) {
-    return CACHE.get(sql);
+    return CACHE.get(List.of(sql));
   }
 
-  /** As {@link Table#bit}s. A table that it does not name lies behind a view or a function. */
+  /** With those of its views, if it has read a table that it does not name. */
+  static Criteria of(SiteRead read) {
+    List<String> texts = new ArrayList<>(List.of(read.extent().sql()));
+    Criteria criteria = of(texts.getFirst());
+    Set<String> tables = new HashSet<>();
+    read.forEachTable(table -> tables.add(table.name()));
+    while (!criteria.names.containsAll(tables)) {
+      String view = criteria.viewBeyond(texts, Definitions.of(read.targets().catalog()));
+      if (view == null || texts.size() > MAX_VIEWS) {
+        return new Criteria(criteria.names, Set.of(ALL), true, criteria.seeksAbsence);
+      }
+      texts.add(view);
+      criteria = CACHE.get(List.copyOf(texts));
+    }
+    return criteria;
+  }
+
+  private @Nullable String viewBeyond(List<String> texts, Definitions definitions) {
+    for (Definitions.Schema schema : definitions.schemas().values()) {
+      for (String name : names) {
+        if (schema.relations().get(name) instanceof Definitions.View view
+            && !texts.contains(view.sql())) {
+          return view.sql();
+        }
+      }
+    }
+    return null;
+  }
+
+  /** As {@link Table#bit}s. A table that it does not name lies behind a function or a policy. */
   long columnsIn(Target target) {
     return columnsAmong(names, target);
   }
@@ -56,12 +93,21 @@ record Criteria(Set<String> names, Set<String> shown, boolean isAbridged) {
     return columns;
   }
 
-  private static Criteria read(String sql) {
+  private static Criteria read(List<String> texts) {
+    Criteria criteria = new Criteria(Set.of(), Set.of(), false, false);
+    for (String sql : texts) {
+      criteria = criteria.and(sql);
+    }
+    return criteria;
+  }
+
+  /** Adds a query whose columns this one may use by their aliases. */
+  private Criteria and(String sql) {
     Lexemes words = Lexemes.of(sql, _ -> {});
     Lexemes before = words.until(0, Set.of("select"));
     Lexemes list = words.until(before.size() + 1, Set.of("from"));
     Lexemes after = words.until(before.size() + 1 + list.size(), Set.of());
-    Set<String> names = new HashSet<>();
+    Set<String> names = new HashSet<>(this.names);
     addNames(before, names);
     addNames(after, names);
     Set<String> ordinals = ordinalsIn(after);
@@ -78,20 +124,28 @@ record Criteria(Set<String> names, Set<String> shown, boolean isAbridged) {
       }
     }
     boolean isAbridged =
-        list.has("(")
+        this.isAbridged
+            || list.has("(")
             || before.has("select")
             || after.has("select")
             || hasAny(words, "group", "distinct", "offset")
             || (words.has("order") && hasAny(words, "limit", "fetch"));
-    Set<String> shown = new HashSet<>();
-    addNames(list, shown);
+    Set<String> shown = new HashSet<>(this.shown);
+    items.stream()
+        .filter(
+            item -> this.shown.isEmpty() || this.shown.contains(item.at(item.size() - 1).text()))
+        .forEach(item -> addNames(item, shown));
     // A function may be given a whole row, and a subquery may rename columns.
     if (before.has("select")
         || after.has("select")
         || items.stream().anyMatch(item -> item.at(item.size() - 1).is(ALL) || item.has("("))) {
       shown.add(ALL);
     }
-    return new Criteria(names, shown, isAbridged);
+    boolean seeksAbsence =
+        this.seeksAbsence
+            || (words.has("not") && after.has("select"))
+            || (hasAny(words, "left", "right", "full") && hasAny(words, "null", "isnull"));
+    return new Criteria(names, shown, isAbridged, seeksAbsence);
   }
 
   /** The numbers by which {@code ORDER BY} or {@code GROUP BY} may name items. */

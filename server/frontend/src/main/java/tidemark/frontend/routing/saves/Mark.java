@@ -127,6 +127,15 @@ record Mark(Target table, Subject subject, Missed missed, Read read, boolean end
         false);
   }
 
+  Mark existing(boolean exists) {
+    return new Mark(
+        table,
+        subject,
+        new Missed(missed.commitTs, missed.token, missed.columns, exists, missed.isUpdate),
+        read,
+        endsWithRepeat);
+  }
+
   /** The primary key of the row that a later read has to show; null if there is no such row. */
   byte @Nullable [] key() {
     return switch (subject) {
@@ -141,17 +150,24 @@ record Mark(Target table, Subject subject, Missed missed, Read read, boolean end
     return missed.columns & read.shown & ~table.keyColumns();
   }
 
-  /** What home probes for. A row that has no plain key stands for its whole table. */
-  StaleRows toProbe(boolean showsKey) {
+  /** What home probes for. */
+  List<StaleRows> toProbe(boolean showsKey) {
     Index key = table.table().primaryKey();
+    boolean isPlain =
+        key.forms().stream().allMatch(KeyForm::isPlain)
+            && key.columns().stream().noneMatch(position -> columnAt(position).isHidden());
     return switch (subject) {
-      case Row row
-          when key.forms().stream().allMatch(KeyForm::isPlain)
-              && key.columns().stream().noneMatch(position -> columnAt(position).isHidden()) ->
-          toProbe(key.columns(), Keys.decode(row.key), missed.exists, showsKey);
-      case NewRow like -> toProbe(like.columns, like.values, false, showsKey);
-      default -> toProbe(List.of(), List.of(), true, false);
+      case Row row when isPlain ->
+          List.of(toProbe(key.columns(), Keys.decode(row.key), missed.exists, showsKey));
+      // Any row may be that one. If it has gone, only a row that is like it can bring it back.
+      case Row _ -> missed.exists ? List.of(wholeTable(true)) : List.of();
+      case NewRow like -> List.of(toProbe(like.columns, like.values, false, showsKey));
+      case Unnamed _ -> List.of(wholeTable(true), wholeTable(false));
     };
+  }
+
+  private StaleRows wholeTable(boolean exists) {
+    return toProbe(List.of(), List.of(), exists, false);
   }
 
   private StaleRows toProbe(

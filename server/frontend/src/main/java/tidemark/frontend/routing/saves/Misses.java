@@ -158,7 +158,7 @@ final class Misses {
       return this;
     }
     Object question = read.extent().question();
-    Criteria criteria = Criteria.of(read.extent().sql());
+    Criteria criteria = Criteria.of(read);
     Map<Integer, Mark.Read> readsByTable = new LinkedHashMap<>();
     Function<Target, Mark.Read> readOf =
         table ->
@@ -196,7 +196,7 @@ final class Misses {
     if (!history.exists || !history.wasKept) {
       return false;
     }
-    return criteria.isAbridged() && read.extent() instanceof Extent.Run run && history.isKept
+    return (criteria.isAbridged() && read.extent() instanceof Extent.Run run && history.isKept)
         ? (history.columns & origin.chosenBy()) != 0 && run.hasKey(row.key())
         : !history.isKept;
   }
@@ -210,9 +210,13 @@ final class Misses {
     if (history.isReadByKey && isUpdate) {
       byKey.add(mark);
     }
-    if (history.wasKept != history.isKept && (history.wasKept || read.extent().showsNone())) {
+    if (history.wasKept != history.isKept && (history.wasKept || showsNone(history))) {
       marks.add(new Mark(history.table, like(row, history), missed, origin, true));
     }
+  }
+
+  private boolean showsNone(History arrived) {
+    return read.extent().showsNone() || (arrived.pinned != 0 && Criteria.of(read).seeksAbsence());
   }
 
   private static Mark.NewRow like(Mark.Row cause, History history) {

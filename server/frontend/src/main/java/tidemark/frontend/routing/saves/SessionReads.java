@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.core.Scheduler;
+import tidemark.log.KeyChange;
 import tidemark.origin.LogSight;
 import tidemark.origin.Read;
 import tidemark.sql.Scanned;
@@ -243,13 +244,28 @@ public final class SessionReads {
     return isOfOpenTransaction(mark.read().transaction()) || !hasReread(mark);
   }
 
-  /** The marked row as the log last had it; null if that is not known. */
-  byte @Nullable [] loggedRowOf(Mark mark) {
+  private @Nullable KeyChange lastChangeOf(Mark mark) {
     LogSight sight = sweep.backend.sight(0, Read.MAX_STALENESS_NANOS);
     byte[] key = mark.key();
     return sight == null || key == null
         ? null
-        : sight.lastVersionOf(mark.table().id(), key, mark.missed().commitTs() - 1);
+        : sight.lastChangeOf(mark.table().id(), key, mark.missed().commitTs() - 1);
+  }
+
+  /** The marked row as the log last had it, even if it has gone; null if that is not known. */
+  byte @Nullable [] loggedRowOf(Mark mark) {
+    KeyChange change = lastChangeOf(mark);
+    if (change == null) {
+      return null;
+    }
+    byte[] row = KeyChange.isAbsent(change.after()) ? change.knownBefore() : change.knownAfter();
+    return KeyChange.isUnknown(row) ? null : row;
+  }
+
+  /** A row that another has deleted since would otherwise seem deleted by the write. */
+  Mark upToDate(Mark mark) {
+    KeyChange change = mark.subject() instanceof Mark.Row ? lastChangeOf(mark) : null;
+    return change == null ? mark : mark.existing(!KeyChange.isAbsent(change.after()));
   }
 
   /** Whether it has read the marked rows again since the commit that was missed. */

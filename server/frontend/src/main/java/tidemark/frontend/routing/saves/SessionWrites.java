@@ -194,26 +194,26 @@ public final class SessionWrites {
 
   private List<StaleRows> toProbe(List<Mark> marks, @Nullable Sent sent) {
     Set<StaleRows> rows = new LinkedHashSet<>();
-    List<Mark> stale = marks.stream().filter(reads::isStillStale).toList();
+    List<Mark> stale = marks.stream().map(reads::upToDate).filter(reads::isStillStale).toList();
     for (Mark mark : stale) {
       Mark probed = stale.size() > MAX_PROBED_ROWS ? mark.widened(positionToken) : mark;
-      rows.add(toProbe(new Cause(probed, false)));
+      rows.addAll(toProbe(new Cause(probed, false)));
     }
     if (sent != null) {
       for (Write write : sent.writes) {
         Mark mark = others.markAgainst(sent.id, write, sent.nanos);
         if (mark != null) {
-          rows.add(toProbe(new Cause(mark, true)));
+          rows.addAll(toProbe(new Cause(reads.upToDate(mark), true)));
         }
       }
     }
     return List.copyOf(rows);
   }
 
-  private StaleRows toProbe(Cause cause) {
-    StaleRows rows = cause.mark.toProbe(mayReadKeysOf.test(cause.mark.table()));
+  private List<StaleRows> toProbe(Cause cause) {
+    List<StaleRows> rows = cause.mark.toProbe(mayReadKeysOf.test(cause.mark.table()));
     if (causes.size() < 16 * MAX_PROBED_ROWS) {
-      causes.putIfAbsent(rows.detail(), cause);
+      rows.forEach(each -> causes.putIfAbsent(each.detail(), cause));
     }
     return rows;
   }

@@ -89,7 +89,7 @@ public record SiteRead(
     if (key == null || !(extent instanceof Extent.Run run) || !tables.contains(mark.table().id())) {
       return false;
     }
-    Criteria criteria = Criteria.of(extent.sql());
+    Criteria criteria = Criteria.of(this);
     List<Scanned> ranges = extent.ranges();
     if (mark.missed().exists() && (mark.missedAndShown() & ~criteria.shownIn(mark.table())) != 0) {
       return false;

@@ -44,9 +44,7 @@ public record Write(Target target, @Nullable List<Imprint> imprints, long additi
   boolean spares(SiteRead unresolved) {
     Target read = unresolved.tableWithOid(target.oid());
     return read == null
-        || (additions != 0
-            && !mayInsert()
-            && isExempt(Criteria.of(unresolved.extent().sql()).columnsIn(read)))
+        || (additions != 0 && !mayInsert() && isExempt(Criteria.of(unresolved).columnsIn(read)))
         || !unresolved.mayHaveRowsOf(this);
   }
 
