@@ -10,12 +10,20 @@ import tidemark.core.ByteWriter;
  * @param table its oid
  * @param columns the {@code attnum}s by which the rows are found; none for the whole table
  * @param values one for each column, as PostgreSQL prints them in the ISO style and UTC
- * @param exists whether the log has such a row, which must not be updated or deleted. Otherwise
- *     none must be inserted.
  * @param detail what the refusal tells the client
  */
 public record StaleRows(
-    long table, List<Integer> columns, List<String> values, boolean exists, String detail) {
+    long table, List<Integer> columns, List<String> values, Kind kind, String detail) {
+  /** What a statement must not do. */
+  public enum Kind {
+    /** Update or delete the row. If it is not there after a delete, that was the statement's. */
+    EXISTING,
+    /** Leave a row of its own making with these values. */
+    WRITTEN,
+    /** Insert one. */
+    INSERTED
+  }
+
   /** The message of the 40001 that a write gets for changing such a row. */
   public static final String REFUSAL =
       "could not serialize access: the write changes a row that was stale when the site read it";
@@ -24,9 +32,10 @@ public record StaleRows(
   public static final String UNDECIDED =
       "the site could not check in time whether the write rests on a stale read";
 
+  @SuppressWarnings("EnumOrdinal") // The protocol version covers the order.
   void writeTo(ByteWriter out) {
     out.varLong(table).list(columns, (column, to) -> to.varLong(column));
-    out.list(values, (value, to) -> to.string(value)).bool(exists).string(detail);
+    out.list(values, (value, to) -> to.string(value)).int8(kind.ordinal()).string(detail);
   }
 
   static StaleRows readFrom(ByteReader in) {
@@ -34,7 +43,7 @@ public record StaleRows(
         in.varLong(),
         in.list(ByteReader::varInt),
         in.list(ByteReader::string),
-        in.bool(),
+        in.oneOf(Kind.values()),
         in.string());
   }
 }

@@ -114,6 +114,11 @@ public final class Imprint {
     return Arrays.stream(ranges).anyMatch(range::overlaps);
   }
 
+  /** Whether it may delete rows, or give them other primary keys. */
+  public boolean mayRemoveKeys() {
+    return !isInsert() && reorders[0];
+  }
+
   public boolean isInsert() {
     return before.isEmpty();
   }

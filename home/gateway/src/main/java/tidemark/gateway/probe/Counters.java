@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.gateway.session.SessionSql;
+import tidemark.passthrough.wire.StaleRows;
 
 /**
  * One reading of how many rows a connection has changed in some tables. PostgreSQL's counters go on
@@ -53,12 +54,13 @@ public final class Counters {
       return !equals(NONE);
     }
 
-    public boolean mayAddRows() {
-      return inserted != 0 || isUncounted;
-    }
-
-    public boolean mayRemoveRows() {
-      return updated != 0 || deleted != 0 || isUncounted;
+    public boolean mayBeOf(StaleRows.Kind kind) {
+      return isUncounted
+          || switch (kind) {
+            case EXISTING -> updated != 0 || deleted != 0;
+            case WRITTEN -> updated != 0 || inserted != 0;
+            case INSERTED -> inserted != 0;
+          };
     }
 
     /** Whether these come to just so many rows together. */

@@ -80,14 +80,7 @@ public final class RowSearch {
 
   public RowSearch(List<StaleRows> stale, LongFunction<Counters.Change> changes) {
 
-    rows =
-        stale.stream()
-            .filter(
-                it ->
-                    it.exists()
-                        ? changes.apply(it.table()).mayRemoveRows()
-                        : changes.apply(it.table()).mayAddRows())
-            .toList();
+    rows = stale.stream().filter(it -> changes.apply(it.table()).mayBeOf(it.kind())).toList();
     hit = rows.stream().filter(it -> it.columns().isEmpty()).findFirst().orElse(null);
   }
 
@@ -180,7 +173,7 @@ public final class RowSearch {
     StaleRows stale = rows.get(index);
 
     String values = forEach(by, i -> by.get(i).type.literal(stale.values().get(i)), ", ");
-    return "(%s, %s, %s)".formatted(index, stale.exists(), values);
+    return "(%s, %s, %s)".formatted(index, stale.kind() == StaleRows.Kind.EXISTING, values);
   }
 
   public void onRow(List<@Nullable String> row) {

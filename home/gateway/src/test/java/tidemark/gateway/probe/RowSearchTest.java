@@ -141,7 +141,7 @@ class RowSearchTest {
             "ALTER TABLE cart DROP COLUMN id",
             "ALTER TABLE cart ALTER id TYPE uuid USING gen_random_uuid()",
             "ALTER TABLE cart ALTER id TYPE interval USING id * interval '1 s'")) {
-      assertTrue(hits(prelude, "DELETE FROM cart", row("cart", false, "1")), prelude);
+      assertTrue(hits(prelude, "DELETE FROM cart", row("cart", true, "1")), prelude);
     }
     assertFalse(hits("DROP TABLE cart", "UPDATE part SET n = 1", row("cart", true, "1")));
   }
@@ -193,18 +193,24 @@ class RowSearchTest {
   @Test
   void theHitNamesTheRowsThatWereChanged() throws Exception {
     long cart = oidOf("cart");
-    StaleRows pair = new StaleRows(cart, List.of(2, 1), List.of("7", "3"), false, "the pair");
+    StaleRows pair =
+        new StaleRows(cart, List.of(2, 1), List.of("7", "3"), StaleRows.Kind.WRITTEN, "the pair");
     List<StaleRows> all = List.of(row("cart", true, "1"), row("part", true, "1"), pair);
     assertEquals(
         pair, hit("", "UPDATE cart SET n = 7 WHERE id = 3; DELETE FROM part WHERE id = 2", all));
   }
 
   private StaleRows row(String table, boolean exists, String key) throws SQLException {
-    return new StaleRows(oidOf(table), List.of(1), List.of(key), exists, key);
+    return new StaleRows(
+        oidOf(table),
+        List.of(1),
+        List.of(key),
+        exists ? StaleRows.Kind.EXISTING : StaleRows.Kind.WRITTEN,
+        key);
   }
 
   private StaleRows whole(String table) throws SQLException {
-    return new StaleRows(oidOf(table), List.of(), List.of(), true, table);
+    return new StaleRows(oidOf(table), List.of(), List.of(), StaleRows.Kind.EXISTING, table);
   }
 
   private long oidOf(String table) throws SQLException {

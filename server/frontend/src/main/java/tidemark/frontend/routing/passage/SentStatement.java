@@ -4,6 +4,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.routing.proofs.Verdicts;
@@ -13,6 +14,7 @@ import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.frontend.routing.saves.Write;
 import tidemark.frontend.routing.session.RoutedSession;
 import tidemark.frontend.routing.text.Text;
+import tidemark.frontend.routing.text.Traits;
 import tidemark.sql.Shape;
 import tidemark.sql.imprint.Additions;
 import tidemark.sql.imprint.Imprints;
@@ -29,6 +31,8 @@ record SentStatement(
     Targets targets) {
 
   private static final int MAX_STATEMENTS = 32;
+  private static final Pattern CHANGES_PATH =
+      Pattern.compile("(?i)search_path|schema|role|authorization");
 
   /** Those of one message. There are none unless the site can read all of it. */
   static List<SentStatement> allOf(
@@ -46,15 +50,14 @@ record SentStatement(
     }
     List<SentStatement> all = new ArrayList<>(1);
     try {
-      for (Parsed parsed :
-          SentWrites.statementsOf(text, prepared == null ? null : prepared.types())) {
+      for (Parsed parsed : parse(text, prepared)) {
         if (parsed.statement() instanceof Statement.Plannable one
             && one.kind() != Statement.Kind.DEFINITION
             && all.size() < MAX_STATEMENTS) {
           all.add(
               new SentStatement(
                   one, bind == null ? parsed.literals() : BindValues.given(bind), client, targets));
-        } else if (!isInert(parsed.statement())) {
+        } else if (!(parsed.statement() instanceof Statement.Explain)) {
           return List.of();
         }
       }
@@ -64,11 +67,20 @@ record SentStatement(
     }
   }
 
-  private static boolean isInert(Statement statement) {
-    return statement instanceof Statement.Begin
-        || statement instanceof Statement.Commit
-        || statement instanceof Statement.Rollback
-        || (statement instanceof Statement.SetParameter set && !set.name().equals("search_path"));
+  /** Leaves out the statements that only steer the transaction, which the grammar may not know. */
+  private static List<Parsed> parse(Text text, @Nullable RoutedStatement prepared) {
+    Traits traits = text.traits();
+    if (prepared != null || traits.statementEnds.size() == 1 || traits.mayHideStatements) {
+      return SentWrites.statementsOf(text, prepared == null ? null : prepared.types());
+    }
+    List<Parsed> all = new ArrayList<>();
+    for (int i = 0; i < traits.statementEnds.size(); i++) {
+      Text part = new Text(traits.statement(text.sql, i), null);
+      if (!part.traits().isInert || CHANGES_PATH.matcher(part.sql).find()) {
+        all.addAll(SentWrites.statementsOf(part, null));
+      }
+    }
+    return all;
   }
 
   /** None unless the site knows the table of each mutation. */

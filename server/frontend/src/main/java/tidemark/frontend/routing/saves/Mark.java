@@ -11,9 +11,11 @@ import tidemark.core.Keys;
 import tidemark.core.Rows;
 import tidemark.core.TextFormat;
 import tidemark.passthrough.wire.StaleRows;
+import tidemark.passthrough.wire.StaleRows.Kind;
 import tidemark.sql.catalog.Column;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.KeyForm;
+import tidemark.sql.catalog.Table;
 import tidemark.sql.imprint.Targets.Target;
 
 /**
@@ -147,33 +149,45 @@ record Mark(Target table, Subject subject, Missed missed, Read read, boolean end
 
   /** The columns of which the client has been given wrong values. */
   long missedAndShown() {
-    return missed.columns & read.shown & ~table.keyColumns();
+    long visible =
+        table.table().visiblePositions().mapToLong(Table::bit).reduce(0, (a, b) -> a | b);
+    return missed.columns & read.shown & visible & ~table.keyColumns();
   }
 
-  /** What home probes for. */
-  List<StaleRows> toProbe(boolean showsKey) {
+  /**
+   * What home probes for.
+   *
+   * @param mayVanish whether the statement may remove the row. Otherwise another has, if it is
+   *     gone.
+   */
+  List<StaleRows> toProbe(boolean mayVanish, boolean showsKey) {
     Index key = table.table().primaryKey();
     boolean isPlain =
         key.forms().stream().allMatch(KeyForm::isPlain)
             && key.columns().stream().noneMatch(position -> columnAt(position).isHidden());
     return switch (subject) {
       case Row row when isPlain ->
-          List.of(toProbe(key.columns(), Keys.decode(row.key), missed.exists, showsKey));
+          List.of(
+              toProbe(
+                  key.columns(),
+                  Keys.decode(row.key),
+                  (missed.exists && mayVanish) ? Kind.EXISTING : Kind.WRITTEN,
+                  showsKey));
       // Any row may be that one. If it has gone, only a row that is like it can bring it back.
-      case Row _ -> missed.exists ? List.of(wholeTable(true)) : List.of();
-      case NewRow like -> List.of(toProbe(like.columns, like.values, false, showsKey));
-      case Unnamed _ -> List.of(wholeTable(true), wholeTable(false));
+      case Row _ -> missed.exists ? List.of(wholeTable(Kind.EXISTING)) : List.of();
+      case NewRow like -> List.of(toProbe(like.columns, like.values, Kind.INSERTED, showsKey));
+      case Unnamed _ -> List.of(wholeTable(Kind.EXISTING), wholeTable(Kind.INSERTED));
     };
   }
 
-  private StaleRows wholeTable(boolean exists) {
-    return toProbe(List.of(), List.of(), exists, false);
+  private StaleRows wholeTable(Kind kind) {
+    return toProbe(List.of(), List.of(), kind, false);
   }
 
   private StaleRows toProbe(
       List<Integer> positions,
       List<? extends @Nullable Object> values,
-      boolean exists,
+      Kind kind,
       boolean showsKey) {
     List<String> texts =
         IntStream.range(0, positions.size())
@@ -199,7 +213,7 @@ record Mark(Target table, Subject subject, Missed missed, Read read, boolean end
         table.oid(),
         positions.stream().map(table.numbers()::get).toList(),
         texts,
-        exists,
+        kind,
         "Table %s%s: the read missed %s.".formatted(table.fullName(), row, what));
   }
 

@@ -210,13 +210,13 @@ final class Misses {
     if (history.isReadByKey && isUpdate) {
       byKey.add(mark);
     }
-    if (history.wasKept != history.isKept && (history.wasKept || showsNone(history))) {
+    if (history.wasKept != history.isKept && (history.wasKept || showsNone())) {
       marks.add(new Mark(history.table, like(row, history), missed, origin, true));
     }
   }
 
-  private boolean showsNone(History arrived) {
-    return read.extent().showsNone() || (arrived.pinned != 0 && Criteria.of(read).seeksAbsence());
+  private boolean showsNone() {
+    return read.extent().showsNone() || Criteria.of(read).seeksAbsence();
   }
 
   private static Mark.NewRow like(Mark.Row cause, History history) {

@@ -106,22 +106,26 @@ public final class SessionWrites {
     if (awaitsOthers) {
       shared.hurrySweeps();
     }
-    if (!reads.resolveAll() || awaitsOthers) {
+    Set<Long> tables = Set.copyOf(touched.tables());
+    if (awaitsOthers
+        || (!reads.resolveAll()
+            && reads.unresolved().stream()
+                .anyMatch(read -> tables.stream().anyMatch(it -> read.tableWithOid(it) != null)))) {
       return null;
     }
-    Set<Long> tables = Set.copyOf(touched.tables());
+    List<Write> writes = sent != null && touched.isTagExact() ? sent.writes : List.of();
     List<Mark> marks =
         unspared(
             reads
                 .marksAt(sent == null ? reads.sweep.nowNanos() : sent.nanos)
                 .filter(mark -> tables.contains(mark.table().oid())),
-            sent != null && touched.isTagExact() ? sent.writes : List.of());
+            writes);
     List<Note.Suspects> later =
         underWay.stream()
             .filter(each -> each.id > touched.id())
             .map(each -> suspectsOf(each, tables))
             .toList();
-    return new Note.Recheck(toProbe(marks, sent), false, later);
+    return new Note.Recheck(toProbe(marks, writes, sent), false, later);
   }
 
   /**
@@ -168,7 +172,7 @@ public final class SessionWrites {
         List.copyOf(tables),
         targets,
         targets.stream().filter(spared::contains).toList(),
-        toProbe(marks, sent));
+        toProbe(marks, sent.writes, sent));
   }
 
   /** Leaves the marks that some write may hit, and all of the tables that none names. */
@@ -192,26 +196,29 @@ public final class SessionWrites {
         .toList();
   }
 
-  private List<StaleRows> toProbe(List<Mark> marks, @Nullable Sent sent) {
+  private List<StaleRows> toProbe(List<Mark> marks, List<Write> writes, @Nullable Sent sent) {
     Set<StaleRows> rows = new LinkedHashSet<>();
     List<Mark> stale = marks.stream().map(reads::upToDate).filter(reads::isStillStale).toList();
     for (Mark mark : stale) {
       Mark probed = stale.size() > MAX_PROBED_ROWS ? mark.widened(positionToken) : mark;
-      rows.addAll(toProbe(new Cause(probed, false)));
+      rows.addAll(toProbe(new Cause(probed, false), writes));
     }
     if (sent != null) {
       for (Write write : sent.writes) {
         Mark mark = others.markAgainst(sent.id, write, sent.nanos);
         if (mark != null) {
-          rows.addAll(toProbe(new Cause(reads.upToDate(mark), true)));
+          rows.addAll(toProbe(new Cause(mark, true), List.of(write)));
         }
       }
     }
     return List.copyOf(rows);
   }
 
-  private List<StaleRows> toProbe(Cause cause) {
-    List<StaleRows> rows = cause.mark.toProbe(mayReadKeysOf.test(cause.mark.table()));
+  private List<StaleRows> toProbe(Cause cause, List<Write> writes) {
+    List<Write> own =
+        writes.stream().filter(it -> it.target().oid() == cause.mark.table().oid()).toList();
+    boolean mayVanish = own.isEmpty() || own.stream().anyMatch(Write::mayRemoveKeys);
+    List<StaleRows> rows = cause.mark.toProbe(mayVanish, mayReadKeysOf.test(cause.mark.table()));
     if (causes.size() < 16 * MAX_PROBED_ROWS) {
       rows.forEach(each -> causes.putIfAbsent(each.detail(), cause));
     }

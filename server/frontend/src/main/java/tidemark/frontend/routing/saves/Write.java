@@ -36,6 +36,10 @@ public record Write(Target target, @Nullable List<Imprint> imprints, long additi
     return additions != 0 && (additions & chosenBy) == 0;
   }
 
+  boolean mayRemoveKeys() {
+    return imprints == null || imprints.stream().anyMatch(Imprint::mayRemoveKeys);
+  }
+
   private boolean mayInsert() {
     return imprints == null || imprints.stream().anyMatch(Imprint::isInsert);
   }
