@@ -38,7 +38,7 @@ enum Verb {
   static final int LEADING_WORDS = 6;
 
   /** These tell more wherever they stand in a statement. */
-  static final List<String> TELLING_WORDS = List.of("select", "execute", "immediate");
+  static final List<String> TELLING_WORDS = List.of("select", "as", "immediate");
 
   /** Takes words in lower case: the first few of a statement, and the telling ones that it has. */
   static Verb of(List<String> leading, Set<String> telling) {
@@ -70,7 +70,9 @@ enum Verb {
       case "copy" -> COPY;
       case "(", "execute", "explain", "move", "select", "table", "values", "with" -> QUERY;
       case "create" ->
-          telling.contains("select") || (telling.contains("execute") && leading.contains("table"))
+          telling.contains("select")
+                  || (telling.contains("as")
+                      && (leading.contains("table") || leading.contains("materialized")))
               ? QUERY
               : DEFINITION;
       case "fetch" -> FETCH;
