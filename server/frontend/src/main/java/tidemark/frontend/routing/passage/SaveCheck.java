@@ -139,8 +139,17 @@ final class SaveCheck {
     }
     for (FramedMessage reply;
         stage == AwaitingProbe.VERDICT && (reply = conduit.next()) != null; ) {
-      if (reply.type() == Note.TYPE && Note.read(reply) instanceof Note.Rechecked verdict) {
+      Note note = reply.type() == Note.TYPE ? Note.read(reply) : null;
+      if (note instanceof Note.Rechecked verdict) {
         onVerdict(verdict.error());
+      } else if (note instanceof Note.Lost
+          || note instanceof Note.Ended
+          || note instanceof Note.Refused
+          || (reply.type() == 'E' && reply.isFatal())) {
+        // The transaction has gone with its connection, and no verdict will come.
+        kept.clear();
+        kept.add(reply);
+        stage = Passing.REPLIES;
       } else {
         kept.add(reply);
       }
