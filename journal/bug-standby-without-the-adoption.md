@@ -11,3 +11,5 @@
 **Test.** `FormerPrimaryTest.isLeftForAStandbyThatHasNotReplayedItsAdoption` failed before.
 
 That note [now outlasts a restart](bug-restart-forgot-a-standby.md).
+
+**Later.** That note is gone. If no node sees the promotion, [neither server is used](the-record-of-servers.md#which-listed-host-is-the-primary).

@@ -24,3 +24,5 @@ A home's answer now says whether it reaches its primary at this moment, and whet
 
 **Tests.** In `HomeChoiceTest`, `aTrialPromotionOfTheSecondHomeMovesNoCache` and `afterAFailedFenceItUsesNeitherUntilTheSecondIsAdopted` failed before. The first was an expected failure that asked for the first home to be used, which would lose writes after a failed fence.
 `norDoesOneWhileTheFirstIsOutOfReach` is expected to fail. On real processes we ran a trial, a failed fence and a fence of PostgreSQL alone once each, and no confirmed write was lost.
+
+**Later.** Caches now [move only on an adoption](the-record-of-servers.md#two-homes).

@@ -42,3 +42,5 @@ server has been seen to differ. Two nodes with the same wrong URL are a majority
 **Tests.** `WrongPostgresTest`, which also shows the open case, and
 `DiskMirrorTest.aNodeThatWasTurnedAwayStaysSoUntilOneThatAgreesIsInTouch`. The tester's case now sends none of its 360
 writes to staging, and loses none of 1,109.
+
+**Later.** [The record of servers](the-record-of-servers.md) has closed these, and replaced the overruling.

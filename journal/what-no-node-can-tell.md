@@ -23,3 +23,5 @@ After a failed fence, caches stayed with the former primary. After a real move, 
 `postgres adopt`, an asynchronous failover and `rebuild` are orders to go on without commits that are out of reach. Nothing that is left has them.
 
 Three neighbours of these could be told after all, and were fixed: [a standby without the adoption](bug-standby-without-the-adoption.md), [a copy from before the first seat](bug-copy-from-before-the-first-seat.md) and [a cache with no disk](bug-new-cache-chose-the-abandoned-home.md).
+
+**Later.** The last two rows are closed by [the record of servers](the-record-of-servers.md): where two histories look alike, neither server is used until an adoption.

@@ -1,58 +1,48 @@
 package tidemark.net;
 
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
-import tidemark.core.Reign;
 
-/** The primary that keeps caches from using one home's. */
-public record Precedence(Reign reign, Kind kind) {
-  /** Why that home is not used. */
-  public enum Kind {
-    /** Caches use that primary, and this home waits to take over. */
-    AHEAD,
-    /**
-     * They have left this home for it. A failover here may then bring any timeline, which still
-     * lacks the writes made since, so only an adoption counts.
-     */
-    MOVED,
-    /** Both ran at once, so neither home counts until one is adopted. */
-    TIED
+/** Which of two homes is to be used under an adoption, as one of them sees it. */
+public record Precedence(long adoption, Use use) {
+  public enum Use {
+    THIS_HOME,
+    OTHER_HOME,
+    /** Both have had a primary. That is a trial or a failed fence, and the two look alike. */
+    NEITHER
   }
 
-  boolean needsAdoption() {
-    return kind != Kind.AHEAD;
+  /** The same as the other home sees it. */
+  Precedence reversed() {
+    return new Precedence(
+        adoption,
+        switch (use) {
+          case THIS_HOME -> Use.OTHER_HOME;
+          case OTHER_HOME -> Use.THIS_HOME;
+          case NEITHER -> Use.NEITHER;
+        });
   }
 
-  boolean yieldsTo(@Nullable Reign other) {
-    return other != null
-        && (needsAdoption() ? other.adoption() > reign.adoption() : other.follows(reign));
-  }
-
-  /** The one that holds, of this and what was known before. */
-  Precedence over(@Nullable Precedence earlier) {
-    if (earlier == null) {
+  /** The one that holds, of this and another. The order in which they are heard does not matter. */
+  Precedence and(@Nullable Precedence other) {
+    if (other == null || other.adoption < adoption || other.equals(this)) {
       return this;
     }
-    if (earlier.kind == Kind.TIED && !earlier.yieldsTo(reign)) {
-      return earlier;
-    }
-    if (kind == Kind.TIED) {
-      return yieldsTo(earlier.reign) ? new Precedence(earlier.reign, Kind.MOVED) : this;
-    }
-    if (earlier.needsAdoption()) {
-      return reign.follows(earlier.reign) ? new Precedence(reign, Kind.MOVED) : earlier;
-    }
-    return !needsAdoption() && earlier.reign.follows(reign) ? earlier : this;
+    return other.adoption > adoption ? other : new Precedence(adoption, Use.NEITHER);
   }
 
   @SuppressWarnings("EnumOrdinal") // The protocol version covers the order.
-  void writeTo(ByteWriter out) {
-    reign.writeTo(out);
-    out.int8(kind.ordinal());
+  static ByteWriter write(@Nullable Precedence precedence, ByteWriter out) {
+    return out.list(
+        Stream.ofNullable(precedence).toList(),
+        (it, to) -> to.varLong(it.adoption).int8(it.use.ordinal()));
   }
 
-  static Precedence readFrom(ByteReader in) {
-    return new Precedence(Reign.readFrom(in), in.oneOf(Kind.values()));
+  static @Nullable Precedence read(ByteReader in) {
+    return in.list(it -> new Precedence(it.varLong(), it.oneOf(Use.values()))).stream()
+        .findAny()
+        .orElse(null);
   }
 }

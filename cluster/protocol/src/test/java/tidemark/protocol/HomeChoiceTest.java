@@ -1,7 +1,7 @@
 package tidemark.protocol;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidemark.core.Scheduler.SECONDS;
 
@@ -12,21 +12,27 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidemark.core.Reign;
+import tidemark.core.HomePrimary;
+import tidemark.core.ServerRecord;
 import tidemark.net.HomeChoice;
 import tidemark.net.HomeNodes;
 import tidemark.net.HomeStanding;
+import tidemark.net.KnownServers;
 import tidemark.net.Network;
+import tidemark.net.Precedence;
 import tidemark.testkit.KnownBug;
 import tidemark.testkit.SimNode;
 import tidemark.testkit.World;
 
 /** Which home a cache uses when one is out of reach, or both have a primary. */
 class HomeChoiceTest {
+  private static final ServerRecord RECORD = ServerRecord.first(0, "shop", List.of("a:5432"));
+  private static final HomePrimary PROMOTED = new HomePrimary(RECORD.id(), 0, /* hasSeat= */ false);
+
   private final World world = new World(1);
   private final Map<String, HomeChoice.Memory> disks = new HashMap<>();
-  private @Nullable Reign original = new Reign(1, 1);
-  private @Nullable Reign promoted;
+  private @Nullable HomePrimary original = adopted(0);
+  private @Nullable HomePrimary promoted;
   private SimNode first = startFirst();
   private SimNode second = startSecond();
   private final SimNode cache = world.start("eu-1", "eu");
@@ -36,20 +42,25 @@ class HomeChoiceTest {
     assertTrue(comesToUse(running, first));
   }
 
+  private static HomePrimary adopted(long adoption) {
+    return new HomePrimary(RECORD.id(), adoption, /* hasSeat= */ true);
+  }
+
   private SimNode startFirst() {
     SimNode node = world.start("db-1", "home");
-    var _ = new HomeStanding(node, node, () -> original);
+    var _ = new HomeStanding(node, node, () -> original, _ -> {});
     return node;
   }
 
   private SimNode startSecond() {
     SimNode node = world.start("db-4", "home");
-    var _ = new HomeStanding(node, node, () -> promoted);
+    var _ = new HomeStanding(node, node, () -> promoted, _ -> {});
     return node;
   }
 
   private HomeChoice start(SimNode node) {
-    HomeChoice choice = new HomeChoice(nodesOf(first, node), nodesOf(second, node));
+    HomeChoice choice =
+        new HomeChoice(nodesOf(first, node), nodesOf(second, node), KnownServers.ofCache(RECORD));
     String name = node.self().name();
     choice.recall(disks.get(name), memory -> disks.put(name, memory));
     choice.start(node, node);
@@ -74,7 +85,7 @@ class HomeChoiceTest {
 
   private void moveAndThenLoseAllButTheFirst() {
     first.kill();
-    promoted = new Reign(1, 2);
+    promoted = adopted(50);
     world.runFor(5 * SECONDS);
     cache.kill();
     second.kill();
@@ -103,7 +114,7 @@ class HomeChoiceTest {
   @KnownBug(failsWith = "it uses the abandoned home")
   void norDoesOneStayThatCannotReachTheSecond() {
     second.kill();
-    promoted = new Reign(1, 2);
+    promoted = adopted(50);
     world.runFor(20 * SECONDS);
     assertFalse(uses(running, first), "it uses the abandoned home");
   }
@@ -111,10 +122,10 @@ class HomeChoiceTest {
   @KnownBug(failsWith = "it uses the abandoned home")
   void norDoesOneThatMissedTheMoveBackUseTheSecond() {
     first.kill();
-    promoted = new Reign(1, 2);
+    promoted = adopted(50);
     assertTrue(comesToUse(running, second));
     cache.kill();
-    original = new Reign(1, 3, 100);
+    original = adopted(100);
     assertFalse(comesToUse(start(world.start("eu-1", "eu")), second), "it uses the abandoned home");
   }
 
@@ -124,7 +135,7 @@ class HomeChoiceTest {
     if (!isAnyRunning) {
       cache.kill();
     }
-    promoted = new Reign(1, 2);
+    promoted = PROMOTED;
     HomeChoice started = start(world.start("eu-2", "eu"));
     assertFalse(
         world.runUntil(() -> uses(running, second) || uses(started, second), 20 * SECONDS),
@@ -134,22 +145,22 @@ class HomeChoiceTest {
     first.kill();
     assertFalse(comesToUse(started, second), "a later fault has moved it");
     first = startFirst();
-    original = new Reign(1, 1, 100);
+    original = adopted(100);
     assertTrue(comesToUse(started, first));
     assertTrue(usesFirst(world.start("eu-3", "eu")));
   }
 
-  @KnownBug(failsWith = "it has left the home that is in use")
+  @Test
   void norDoesOneWhileTheFirstIsOutOfReach() {
     first.kill();
-    promoted = new Reign(1, 2);
+    promoted = PROMOTED;
     assertFalse(comesToUse(running, second), "it has left the home that is in use");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void norDoRestartsAfterIt(boolean doesTheFirstRemember) {
-    promoted = new Reign(1, 2);
+    promoted = PROMOTED;
     world.runFor(10 * SECONDS);
     cache.kill();
     second.kill();
@@ -164,19 +175,19 @@ class HomeChoiceTest {
 
     first.kill();
     first = startFirst();
-    original = new Reign(1, 1, 100);
+    original = adopted(100);
     assertTrue(comesToUse(restarted, first));
   }
 
   @Test
   void norDoesACacheThatCanTellOnlyTheFirstOfIt() {
-    promoted = new Reign(1, 2);
+    promoted = PROMOTED;
     world.runFor(2 * SECONDS);
     world.links().cut((from, to) -> from.equals(cache.self()) && to.equals(second.self()));
     HomeChoice later = start(world.start("eu-2", "eu"));
     assertFalse(comesToUse(later, second), "it uses the trial server");
 
-    promoted = new Reign(1, 2, 100);
+    promoted = adopted(100);
     assertTrue(comesToUse(later, second));
   }
 
@@ -184,10 +195,10 @@ class HomeChoiceTest {
   void aCacheThatMissedTheAdoptionAfterATrialStopsNoOther() {
     SimNode late = world.start("eu-2", "eu");
     start(late);
-    promoted = new Reign(1, 2);
+    promoted = PROMOTED;
     world.runFor(10 * SECONDS);
     late.kill();
-    original = new Reign(1, 1, 100);
+    original = adopted(100);
     assertTrue(comesToUse(running, first));
 
     HomeChoice restarted = start(world.start("eu-2", "eu"));
@@ -198,11 +209,11 @@ class HomeChoiceTest {
   @Test
   void oneThatReachesOnlyTheSecondHearsOfTheMoveBackAndRemembersIt() {
     first.kill();
-    promoted = new Reign(1, 2);
+    promoted = adopted(50);
     assertTrue(comesToUse(running, second));
     world.runFor(SECONDS);
     world.links().cut((from, to) -> from.name().equals("eu-1") && to.name().equals("db-1"));
-    original = new Reign(1, 3, 100);
+    original = adopted(100);
     first = startFirst();
     SimNode other = world.start("eu-2", "eu");
     assertTrue(comesToUse(start(other), first));
@@ -216,38 +227,61 @@ class HomeChoiceTest {
 
   @Test
   void afterAFailedFenceItUsesNeitherUntilTheSecondIsAdopted() {
-    promoted = new Reign(1, 2);
+    promoted = PROMOTED;
     world.runFor(SECONDS);
     assertFalse(world.runUntil(() -> uses(running, first) || uses(running, second), 20 * SECONDS));
-    promoted = new Reign(1, 2, 100);
+    promoted = adopted(100);
     assertTrue(comesToUse(running, second));
     assertFalse(usesFirst(world.start("eu-2", "eu")));
   }
 
-  @KnownBug(failsWith = "it says that caches use another home")
+  @Test
   void meanwhileNoHomeSaysThatAnotherIsUsed() {
     first.kill();
     first = world.start("db-1", "home");
-    HomeStanding standing = new HomeStanding(first, first, () -> original);
+    HomeStanding standing = new HomeStanding(first, first, () -> original, _ -> {});
     world.runFor(10 * SECONDS);
     assertTrue(uses(running, first));
-    promoted = new Reign(1, 2);
+    promoted = PROMOTED;
     world.runFor(10 * SECONDS);
     assertFalse(uses(running, first) || uses(running, second));
-    assertNull(standing.rival(), "it says that caches use another home");
+    assertEquals(Precedence.Use.NEITHER, standing.use());
+  }
+
+  @Test
+  void aSecondHomeThatIsGivenAnotherClustersServerMovesNoCache() {
+    promoted = new HomePrimary("0123456789abcdef", 100, /* hasSeat= */ true);
+    assertFalse(world.runUntil(() -> !uses(running, first), 20 * SECONDS));
+  }
+
+  @Test
+  void aNodeOfTheHomeInUseThatIsGivenACopyStopsNoCache() {
+    original = PROMOTED;
+    assertFalse(world.runUntil(() -> !uses(running, first), 20 * SECONDS));
+  }
+
+  @Test
+  void theWayBackNeedsAnAdoptionToo() {
+    promoted = adopted(50);
+    assertTrue(comesToUse(running, second));
+    second.kill();
+    original = new HomePrimary(RECORD.id(), 50, /* hasSeat= */ false);
+    assertFalse(comesToUse(running, first));
+    original = adopted(100);
+    assertTrue(comesToUse(running, first));
   }
 
   @Test
   void itMovesIfOnlyThePrimaryIsFencedAndNotItsHomeNodes() {
     original = null;
-    promoted = new Reign(1, 2);
+    promoted = adopted(50);
     assertTrue(comesToUse(running, second));
   }
 
   @Test
   void aFirstHomeThatReturnsAfterTheMoveStopsNoNewCache() {
     first.kill();
-    promoted = new Reign(1, 2);
+    promoted = adopted(50);
     assertTrue(comesToUse(running, second));
     world.runFor(SECONDS / 4);
     cache.kill();

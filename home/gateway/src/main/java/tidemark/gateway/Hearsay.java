@@ -1,6 +1,7 @@
 package tidemark.gateway;
 
 import java.util.List;
+import tidemark.core.ServerRecord;
 import tidemark.gateway.lending.Deputy;
 import tidemark.gateway.lending.Pool;
 import tidemark.passthrough.tunnel.Bearings;
@@ -26,6 +27,11 @@ record Hearsay(Pool pool, Offsets offsets, Failovers known, Deputy deputy, Strin
   }
 
   @Override
+  public void onRecord(ServerRecord kept) {
+    known.url().primaryChoice().onKeptRecord(kept);
+  }
+
+  @Override
   public Bearings compare(long highestTs, List<String> failovers) {
     pool.tokens.onIssued(highestTs);
     String before = known.text();
@@ -37,6 +43,7 @@ record Hearsay(Pool pool, Offsets offsets, Failovers known, Deputy deputy, Strin
         pool.tokens.highestKnown(),
         known.text(),
         offsets.isShared(),
-        database);
+        database,
+        known.url().primaryChoice().record());
   }
 }

@@ -64,6 +64,7 @@ class DiskMirrorTest {
     final String database;
     final List<String> hosts;
     volatile String server;
+    volatile String refusal = "";
 
     Silent(String database, List<String> hosts, String server) {
       this.database = database;
@@ -87,12 +88,17 @@ class DiskMirrorTest {
     }
 
     @Override
+    public String refusal() {
+      return refusal;
+    }
+
+    @Override
     public String failovers() {
       return String.join("", known);
     }
 
     @Override
-    public void learnMore(String failovers) {
+    public void learn(String failovers) {
       if (!failovers.isEmpty()) {
         known.add(failovers);
       }
@@ -246,21 +252,19 @@ class DiskMirrorTest {
   }
 
   @Test
-  void aNodeThatWasTurnedAwayStaysSoUntilOneThatAgreesIsInTouch() throws IOException {
-    startAll(3);
-    stop("db-3");
-    stop("db-2");
+  void nodesThatTheRecordRefusesNeitherLeadNorHinderAnotherThoughTheyAreMost() throws IOException {
+    list(3);
+    for (String name : List.of("db-2", "db-3")) {
+      Silent wrong = new Silent("shop", List.of("staging:5432"), "");
+      wrong.refusal = "the record lists other servers";
+      start(name, wrong);
+      awaitObstacle(name, wrong.refusal);
+    }
+    start("db-1");
     DiskCluster.eventually(() -> "db-1".equals(database("db-1").leader()) ? 1 : null);
-    start("db-3", new Silent("shop", List.of("staging:5432"), "2"));
-    awaitObstacle("db-3", "the same --postgres");
-    assertTrue(isTurnedAway("db-3"));
     assertFalse(isTurnedAway("db-1"));
-    stop("db-1");
-    assertKeptOut("db-3", "the same --postgres");
-
-    start("db-2", new Silent("shop", List.of("staging:5432"), "2"));
-    awaitAllInStep();
-    assertFalse(isTurnedAway("db-3") || isTurnedAway("db-2"));
+    assertNull(database("db-2").leader());
+    assertNull(database("db-3").leader());
   }
 
   @Test

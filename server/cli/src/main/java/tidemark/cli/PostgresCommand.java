@@ -12,6 +12,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tidemark.cli.fit.Fit;
+import tidemark.core.ServerRecord;
 import tidemark.postgres.admin.Holdups;
 import tidemark.postgres.admin.Installation;
 import tidemark.postgres.admin.Requirements;
@@ -137,28 +138,48 @@ public final class PostgresCommand {
 
   @Command(
       description = {
-        "Have the home nodes use this primary from now on, although nothing shows that it has taken over.",
-        "That is for a disk that has moved, a copy, or an earlier timeline. Writes that it lacks are lost."
-            + " Stop the former primary first. The URL names this one host, and home's URL must list it."
+        "Have the cluster use this primary from now on, and take the URL's hosts as its servers.",
+        "That is for a new host, a second home, a disk that has moved, a copy, or an earlier timeline."
+            + " Writes that the primary lacks are lost, so stop any other first. A URL of one host that the"
+            + " cluster already lists leaves the list as it is."
       })
-  void adopt(@Mixin Target target) throws SQLException {
+  void adopt(
+      @Mixin Target target,
+      @Option(
+              names = "--id",
+              paramLabel = "ID",
+              description =
+                  "The id of the cluster's record, for a database that lacks it. `tidemark status`"
+                      + " names it when it is needed.")
+          @Nullable String id)
+      throws SQLException {
     PostgresUrl url = target.url();
-    if (url.hosts().size() > 1) {
-      throw new UserError("give a URL with only the host to adopt, and not all of %s", url.hosts());
+    if (id != null && !id.matches(ServerRecord.ID)) {
+      throw new UserError("--id must be 16 hexadecimal digits, as `tidemark status` gives them");
     }
-    PostgresUrl.Host host = url.hosts().getFirst();
     try (Link link = connect(url)) {
       if (link.one("SELECT pg_is_in_recovery()", row -> row.getBoolean(1))) {
-        throw new UserError("%s is a standby: promote it, and home will follow by itself", host);
+        throw new UserError("%s is a standby: promote it first", url);
       }
-      Seat.adopt(link, host);
+      Seat.adopt(link, url, id);
+      Optional.ofNullable(Seat.read(link))
+          .ifPresent(
+              seat -> {
+                System.out.printf(
+                    "%s is adopted. Home nodes that list it now use it as the primary%n",
+                    seat.host());
+                Optional.ofNullable(seat.record())
+                    .ifPresent(
+                        record ->
+                            System.out.println(
+                                "The cluster's servers are " + String.join(", ", record.hosts())));
+              });
     } catch (SQLException e) {
       if (UNDEFINED_OBJECT.equals(e.getSQLState())) {
         throw new UserError("%s is not set up for Tidemark: run `postgres setup` first", url);
       }
       throw e;
     }
-    System.out.printf("%s is adopted. Home nodes that list it now use it as the primary%n", host);
   }
 
   @Command(

@@ -6,19 +6,19 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidemark.core.Reign;
 import tidemark.net.HomeChoice;
 import tidemark.net.HomeNodes;
 import tidemark.net.HomeNodesExchange;
 import tidemark.net.HomeStanding;
+import tidemark.net.KnownServers;
 import tidemark.net.Peer;
 import tidemark.net.Precedence;
 import tidemark.node.status.Notice;
+import tidemark.postgres.connect.PrimaryChoice;
 import tidemark.transport.ClusterNetwork;
 import tidemark.transport.loop.EventLoopScheduler;
 import tidemark.transport.tls.Credentials;
@@ -38,6 +38,9 @@ final class HomeLinks {
 
   private final @Nullable HomeChoice choice;
 
+  private KnownServers servers;
+  private volatile @Nullable PrimaryChoice primaryChoice;
+
   // On the node's thread.
   private @Nullable HomeStanding standing;
   private List<Peer> connected = List.of();
@@ -52,10 +55,16 @@ final class HomeLinks {
     if (first.isEmpty()) {
       search.await(first);
     }
-    choice = second.isEmpty() ? null : new HomeChoice(first, second);
-    if (choice != null && ways.dataDir() != null) {
-      new HomeFile(ways.dataDir()).keep(choice);
+    HomeFiles files = ways.dataDir() == null ? null : new HomeFiles(ways.dataDir());
+    servers = files == null ? KnownServers.ofCache(null) : files.keepServers();
+    choice = second.isEmpty() ? null : new HomeChoice(first, second, servers);
+    if (choice != null && files != null) {
+      files.keep(choice);
     }
+  }
+
+  KnownServers servers() {
+    return servers;
   }
 
   private static HomeNodes listOf(NodeSettings node, List<Peer> given) {
@@ -78,16 +87,27 @@ final class HomeLinks {
     if (choice == null) {
       // With two homes, a lone node of one would take this list for a sign that it has strayed.
       network.listing().set(first.stream().map(Peer::name).toList());
-    } else {
-      network.setAside(choice::bars);
     }
+    KnownServers ofCache = servers;
+    network.setAside(
+        (peer, service) ->
+            ofCache.bars(peer, service) || (choice != null && choice.bars(peer, service)));
   }
 
-  /** Has a home node tell the caches that have two homes which primary it reaches. */
-  void standFor(Wiring wiring, Supplier<@Nullable Reign> reached) {
+  /**
+   * Has a home node go by its own record, and tell the caches that have two homes which primary it
+   * reaches. Unlike a cache it goes on hearing strangers, since the election needs their word.
+   */
+  void standFor(Wiring wiring, PrimaryChoice own) {
+    primaryChoice = own;
+    servers = KnownServers.ofHomeNode(own::keptRecord);
     wiring
         .scheduler()
-        .execute(() -> standing = new HomeStanding(wiring.scheduler(), wiring.network(), reached));
+        .execute(
+            () ->
+                standing =
+                    new HomeStanding(
+                        wiring.scheduler(), wiring.network(), own::standing, own::onKeptRecord));
   }
 
   /** Opens the ports for other nodes, and dials the home nodes from then on. */
@@ -154,9 +174,17 @@ final class HomeLinks {
       found.add(
           new Notice(Notice.Kind.HOME_PASSED_OVER, String.join(", ", choice.passedOverHome())));
     }
-    Precedence rival = standing == null ? null : standing.rival();
-    if (rival != null) {
-      found.add(new Notice(Notice.Kind.HOME_UNUSED, Long.toString(rival.reign().timeline())));
+    Precedence.Use use = standing == null ? null : standing.use();
+    if (use == Precedence.Use.OTHER_HOME) {
+      found.add(new Notice(Notice.Kind.HOME_UNUSED, "another home"));
+    } else if (use == Precedence.Use.NEITHER) {
+      found.add(new Notice(Notice.Kind.HOMES_TIED, "neither home"));
+    }
+    found.add(new Notice(Notice.Kind.STRANGER, String.join(", ", servers.strangers())));
+    PrimaryChoice own = primaryChoice;
+    if (own != null) {
+      own.unlistedHosts()
+          .forEach(host -> found.add(new Notice(Notice.Kind.UNLISTED_HOST, host.toString())));
     }
     found.removeIf(notice -> notice.detail().isEmpty());
     return found;

@@ -1,17 +1,17 @@
 package tidemark.node;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import tidemark.postgres.connect.Failovers;
 import tidemark.postgres.connect.PostgresUrl;
-import tidemark.postgres.connect.TimelineFile;
 import tidemark.postgres.mirror.Mirror;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.RemoteUpstream;
 import tidemark.store.intake.SlotSight;
 
 /** A mirror, and where this node was told to find its PostgreSQL. */
-record LocatedMirror(Mirror mirror, PostgresUrl url, TimelineFile timelines)
-    implements RemoteUpstream {
+record LocatedMirror(Mirror mirror, PostgresUrl url) implements RemoteUpstream {
   @Override
   public Follower follow(Intake intake) {
     return mirror.follow(intake);
@@ -44,7 +44,7 @@ record LocatedMirror(Mirror mirror, PostgresUrl url, TimelineFile timelines)
 
   @Override
   public String server() {
-    return url.primaryChoice().reachedServer();
+    return url.primaryChoice().connections.reachedServer();
   }
 
   @Override
@@ -54,17 +54,16 @@ record LocatedMirror(Mirror mirror, PostgresUrl url, TimelineFile timelines)
 
   @Override
   public String failovers() {
-    return timelines.text();
+    return new Failovers(url).text();
   }
 
   @Override
   public void learn(String failovers) {
-    timelines.learn(failovers);
+    new Failovers(url).add(failovers);
   }
 
   @Override
-  public void learnMore(String failovers) {
-    url.primaryChoice().trustOwnLooks();
-    timelines.learn(failovers);
+  public String refusal() {
+    return Objects.requireNonNullElse(url.primaryChoice().estrangement(), "");
   }
 }

@@ -173,8 +173,8 @@ public final class Node {
     RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     return own.call(
         () ->
-            new Uplink(
-                own, network, settings.replicas(), leader, role::mode, sharedTokens, random));
+            new Uplink(own, network, settings.replicas(), leader, role::mode, sharedTokens, random)
+                .keepingTo(wiring.links().servers()));
   }
 
   /** Lets any thread see what only the node's may ask, a moment late. */

@@ -16,7 +16,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.Reign;
 import tidemark.core.Reply;
 import tidemark.core.Rows;
 import tidemark.core.Scheduler;
@@ -48,6 +47,7 @@ import tidemark.postgres.admin.StandbySlot;
 import tidemark.postgres.catalog.Survey;
 import tidemark.postgres.connect.HostWatch;
 import tidemark.postgres.connect.PrimaryChoice;
+import tidemark.postgres.connect.Seat;
 import tidemark.postgres.connect.TimelineFile;
 import tidemark.postgres.mirror.Mirror;
 import tidemark.postgres.mirror.MirrorSettings;
@@ -151,15 +151,14 @@ public final class ReplicaRole {
             new DiskMirror.Settings(
                 dataDir,
                 wiring.settings().memoryBytes(),
-                new LocatedMirror(mirror, settings.url(), timelines)),
+                new LocatedMirror(mirror, settings.url())),
             new DiskMirror.Links(
                 thread,
                 wiring.network().on(thread),
                 new Listed(wiring.homeNodes(), wiring.isAlone())),
             wiring.scheduler(),
             wiring.metrics());
-    PrimaryChoice choice = settings.url().primaryChoice();
-    wiring.links().standFor(wiring, () -> choice.runningReign(settings.url().machine().nowNanos()));
+    wiring.links().standFor(wiring, settings.url().primaryChoice());
     timelines.keep();
     offsetFile.keep(accord.offsets, wiring.scheduler().newWorkers("offset", 1));
     return opened;
@@ -278,7 +277,10 @@ public final class ReplicaRole {
       if (postgres != null) {
         var _ = new LikenessServer(scheduler, wiring.network(), postgres.url());
       }
-      BooleanSupplier isTurnedAway = () -> store instanceof DiskMirror copy && copy.isTurnedAway();
+      BooleanSupplier isTurnedAway =
+          () ->
+              (store instanceof DiskMirror copy && copy.isTurnedAway())
+                  || (postgres != null && postgres.url().primaryChoice().estrangement() != null);
       pool =
           postgres == null
               ? null
@@ -410,7 +412,7 @@ public final class ReplicaRole {
         return null;
       }
       // The mirror notices sooner, but another node may lead by now.
-      postgres.plannedStop().onServer(postgres.url().primaryChoice().reachedServer());
+      postgres.plannedStop().onServer(postgres.url().primaryChoice().connections.reachedServer());
       return postgres.plannedStop();
     }
 
@@ -420,13 +422,10 @@ public final class ReplicaRole {
         return null;
       }
       PrimaryChoice choice = postgres.url().primaryChoice();
-      Reign reign = choice.reachedReign();
-      return reign == null
-          ? null
-          : choice
-              .hostOf(choice.reachedServer())
-              .map(host -> new Primary(host.toString(), reign))
-              .orElse(null);
+      Seat seat = choice.seat();
+      return seat != null && seat.server().equals(choice.connections.reachedServer())
+          ? new Primary(seat.host(), seat.reign())
+          : null;
     }
 
     @Override

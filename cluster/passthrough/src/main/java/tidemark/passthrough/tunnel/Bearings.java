@@ -1,7 +1,9 @@
 package tidemark.passthrough.tunnel;
 
+import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.core.ServerRecord;
 
 /**
  * What a gateway knows of PostgreSQL's past. The caches keep it, and hand it to every gateway, so
@@ -10,9 +12,10 @@ import tidemark.core.ByteWriter;
  * @param server the run of the server that it uses
  * @param offset what it adds to that server's positions; 0 while it has seen no server
  * @param highestTs the highest timestamp that it knows to have been made
- * @param failovers which hosts have replaced which, as only a gateway can read it
+ * @param failovers which host is the primary, as only a gateway can read it
  * @param isShared whether another cluster is set up in front of the database
  * @param database the mirrored one's name, for a cache that cannot join the log
+ * @param servers null until it has read or been told the cluster's record
  */
 public record Bearings(
     String server,
@@ -20,17 +23,24 @@ public record Bearings(
     long highestTs,
     String failovers,
     boolean isShared,
-    String database) {
+    String database,
+    @Nullable ServerRecord servers) {
 
-  public static final Bearings NONE = new Bearings("", 0, 0, "", false, "");
+  public static final Bearings NONE = new Bearings("", 0, 0, "", false, "", null);
 
   void writeTo(ByteWriter out) {
     out.string(server).varLong(offset).varLong(highestTs).string(failovers).bool(isShared);
-    out.string(database);
+    ServerRecord.write(servers, out.string(database));
   }
 
   static Bearings readFrom(ByteReader in) {
     return new Bearings(
-        in.string(), in.varLong(), in.varLong(), in.string(), in.bool(), in.string());
+        in.string(),
+        in.varLong(),
+        in.varLong(),
+        in.string(),
+        in.bool(),
+        in.string(),
+        ServerRecord.read(in));
   }
 }

@@ -16,6 +16,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import tidemark.core.ByteReader;
 import tidemark.core.Scheduler;
+import tidemark.core.ServerRecord;
 import tidemark.net.Network;
 import tidemark.net.Network.Lane;
 import tidemark.net.Network.Service;
@@ -45,6 +46,9 @@ public final class HomeEnd implements Network.Receiver {
     default Bearings compare(long highestTs, List<String> failovers) {
       return Bearings.NONE;
     }
+
+    /** Takes the record that a caller keeps, before all else that it says. */
+    default void onRecord(ServerRecord kept) {}
 
     /** A caller has given up streams at another gateway, and may try them again here. */
     default void onGivenUp(String gateway) {}
@@ -159,6 +163,9 @@ public final class HomeEnd implements Network.Receiver {
       }
       pingNanos = ping.sentNanos();
       heardNanos = scheduler.nowNanos();
+      if (ping.servers() != null) {
+        gateway.onRecord(ping.servers());
+      }
       Bearings bearings = gateway.compare(ping.highestTs(), ping.failovers());
       ping.givenUp().forEach(gateway::onGivenUp);
       nextStream = ping.nextStream();

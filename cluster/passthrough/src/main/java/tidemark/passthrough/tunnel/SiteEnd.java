@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
+import tidemark.net.KnownServers;
 import tidemark.net.Network;
 import tidemark.net.Network.Lane;
 import tidemark.net.Network.Service;
@@ -93,6 +94,7 @@ public final class SiteEnd implements Network.Receiver {
   private long latestAnsweredNanos;
 
   private boolean isWanted;
+  private KnownServers servers = KnownServers.ofCache(null);
   private volatile Bearings bearings = Bearings.NONE;
 
   /**
@@ -199,6 +201,11 @@ public final class SiteEnd implements Network.Receiver {
   /** Those with the highest offset, of the gateways that answer. Any thread may ask. */
   public Bearings bearings() {
     return bearings;
+  }
+
+  /** It opens no stream at a gateway that shows another cluster's record than these. */
+  public void keepTo(KnownServers known) {
+    servers = known;
   }
 
   /** Gateways are called on only while this is set. */
@@ -421,7 +428,8 @@ public final class SiteEnd implements Network.Receiver {
               wishes,
               highestTs.get(),
               failovers,
-              givenUp());
+              givenUp(),
+              servers.record());
       send(ping, ping.lane());
     }
 
@@ -465,14 +473,15 @@ public final class SiteEnd implements Network.Receiver {
         answeredPingNanos = pong.sentNanos();
         latestAnsweredNanos = Math.max(latestAnsweredNanos, answeredPingNanos);
         onHeard(pong);
-        isSuspect = pong.isLeaving();
+        boolean isAdmitted = servers.admits(gateway, pong.bearings().servers());
+        isSuspect = pong.isLeaving() || !isAdmitted;
         isHindered = pong.isHindered();
         isMissed = false;
         pong.missed().stream()
             .map(links::get)
             .filter(Objects::nonNull)
             .forEach(other -> other.isMissed = true);
-        keep(pong.bearings());
+        keep(isAdmitted ? pong.bearings() : Bearings.NONE);
         if (epoch != pong.epoch()) {
           epoch = pong.epoch();
           joinedNanos = heardNanos;

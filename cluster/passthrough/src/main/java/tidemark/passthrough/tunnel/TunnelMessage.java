@@ -1,8 +1,10 @@
 package tidemark.passthrough.tunnel;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.core.ServerRecord;
 import tidemark.net.Network.Lane;
 
 /** A message between the two ends of a tunnel. */
@@ -18,6 +20,7 @@ sealed interface TunnelMessage {
    * @param highestTs the highest that any home node has given the caller
    * @param failovers what each home node last told it, in its {@link Bearings}
    * @param givenUp the silent gateways whose streams it has just given up
+   * @param servers the record that the caller keeps
    */
   record Ping(
       long caller,
@@ -30,7 +33,8 @@ sealed interface TunnelMessage {
       List<Long> wishes,
       long highestTs,
       List<String> failovers,
-      List<String> givenUp)
+      List<String> givenUp,
+      @Nullable ServerRecord servers)
       implements TunnelMessage {
     /**
      * For it and its answer. Every cache pings every gateway, and mostly nothing depends on one.
@@ -93,18 +97,20 @@ sealed interface TunnelMessage {
     ByteWriter out = new ByteWriter(48 + (this instanceof Segment data ? data.bytes.length : 0));
     switch (this) {
       case Ping ping ->
-          out.int8('i')
-              .int64(ping.caller)
-              .varLong(ping.sentNanos)
-              .varLong(ping.nextStream)
-              .list(ping.open, (stream, to) -> to.varLong(stream))
-              .varLong(ping.homeNanos)
-              .list(ping.terms, Permit.Terms::writeTo)
-              .list(ping.overdue, (stream, to) -> to.varLong(stream))
-              .list(ping.wishes, (wish, to) -> to.varLong(wish))
-              .varLong(ping.highestTs)
-              .list(ping.failovers, (text, to) -> to.string(text))
-              .list(ping.givenUp, (name, to) -> to.string(name));
+          ServerRecord.write(
+              ping.servers,
+              out.int8('i')
+                  .int64(ping.caller)
+                  .varLong(ping.sentNanos)
+                  .varLong(ping.nextStream)
+                  .list(ping.open, (stream, to) -> to.varLong(stream))
+                  .varLong(ping.homeNanos)
+                  .list(ping.terms, Permit.Terms::writeTo)
+                  .list(ping.overdue, (stream, to) -> to.varLong(stream))
+                  .list(ping.wishes, (wish, to) -> to.varLong(wish))
+                  .varLong(ping.highestTs)
+                  .list(ping.failovers, (text, to) -> to.string(text))
+                  .list(ping.givenUp, (name, to) -> to.string(name)));
       case Pong pong ->
           pong.bearings.writeTo(
               out.int8('o')
@@ -148,7 +154,8 @@ sealed interface TunnelMessage {
               in.list(ByteReader::varLong),
               in.varLong(),
               in.list(ByteReader::string),
-              in.list(ByteReader::string));
+              in.list(ByteReader::string),
+              ServerRecord.read(in));
       case 'o' ->
           new Pong(
               in.int64(),

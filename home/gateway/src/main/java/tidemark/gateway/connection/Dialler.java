@@ -118,7 +118,9 @@ public final class Dialler {
 
   /** Says whether a new connection may be used, now that its server is known. */
   public boolean identify(ServerConnection connection, String server) {
-    return url.primaryChoice().identify(connection.channel, server, scheduler.nowNanos());
+    return url.primaryChoice()
+        .connections
+        .identify(connection.channel, server, scheduler.nowNanos());
   }
 
   /** Asks PostgreSQL to cancel what a connection is running, and says when it has or cannot. */
@@ -275,13 +277,14 @@ public final class Dialler {
       opened.startedWith = more;
       channel.attr(HOST).set(host);
       url.primaryChoice()
+          .connections
           .enter(
               channel,
               host,
               () -> {
                 var _ = channel.close();
               });
-      channel.closeFuture().addListener(_ -> url.primaryChoice().leave(channel));
+      channel.closeFuture().addListener(_ -> url.primaryChoice().connections.leave(channel));
       if (tls.isTriedFirst() == (firstRefusal == null)) {
         opened.awaitByte(answer -> onTlsAnswer(opened, answer));
         opened.sendNow(sslRequest());

@@ -42,7 +42,10 @@ class FormerPrimaryTest extends MirrorTest {
     try (HostWatch _ = new HostWatch(before)) {
       standby.promote();
       Wait.until(
-          "the promotion", () -> Files.readAllLines(folder.resolve("TIMELINES")).size() == 2);
+          "the promotion",
+          () ->
+              Files.readString(folder.resolve("TIMELINES"))
+                  .contains(standby.port() + " on timeline 2"));
     }
     standby.stop();
 
@@ -62,13 +65,12 @@ class FormerPrimaryTest extends MirrorTest {
       throws Exception {
     discardServerAfterwards();
     setUp();
-    Link link = closing(Link.open(url()));
-    Seat.adopt(link, url().hosts().getFirst());
+    Link link = adopt();
     Postgres standby = closing(server.startStandby());
     PostgresUrl before = url(standby);
     new TimelineFile(folder, before).keep();
     try (HostWatch _ = new HostWatch(before)) {
-      Wait.until("the adoption", () -> Files.readString(folder.resolve("TIMELINES")).contains("@"));
+      Wait.until("the adoption", () -> isAdopted(before));
     }
     assertTrue(Installation.remove(link, _ -> {}));
     setUp();
@@ -115,15 +117,26 @@ class FormerPrimaryTest extends MirrorTest {
     admin.run("ALTER SYSTEM SET primary_conninfo = ''");
     standby.stop();
     standby.resume();
-    Seat.adopt(closing(Link.open(url())), url().hosts().getFirst());
+    adopt();
     return standby;
   }
 
+  private Link adopt() throws SQLException {
+    PostgresUrl url = url();
+    Link link = closing(Link.open(url));
+    Seat.adopt(link, url, null);
+    return link;
+  }
+
+  private static boolean isAdopted(PostgresUrl url) {
+    Seat seat = url.primaryChoice().seat();
+    return seat != null && seat.reign().adoption() != 0;
+  }
+
   private static HostWatch watchUntilAdopted(PostgresUrl url, Path folder) throws Exception {
-    TimelineFile file = new TimelineFile(folder, url);
-    file.keep();
+    new TimelineFile(folder, url).keep();
     HostWatch watch = new HostWatch(url);
-    Wait.until("the adoption", () -> file.text().contains("@"));
+    Wait.until("the adoption", () -> isAdopted(url));
     url.primaryChoice().confirm(url.hosts().getFirst()).get();
     return watch;
   }
@@ -341,7 +354,7 @@ class FormerPrimaryTest extends MirrorTest {
     address.moveTo(standby.port());
     Wait.until("the old server to be left", () -> link.jdbc().isClosed());
     standby.promote();
-    Wait.until("the new one", () -> !url.primaryChoice().reachedServer().isEmpty());
+    Wait.until("the new one", () -> !url.primaryChoice().connections.reachedServer().isEmpty());
     assertEquals(String.valueOf(standby.port()), closing(Link.open(url)).setting("port"));
   }
 
@@ -355,9 +368,9 @@ class FormerPrimaryTest extends MirrorTest {
     PostgresUrl url = url().at(List.of(new PostgresUrl.Host("127.0.0.1", address.port())));
     closing(new HostWatch(url));
     Link link = closing(Link.open(url));
-    Wait.until("a dial", () -> !url.primaryChoice().reachedServer().isEmpty());
+    Wait.until("a dial", () -> !url.primaryChoice().connections.reachedServer().isEmpty());
     administer("ALTER ROLE app " + bar);
-    Wait.until("a refusal", () -> url.primaryChoice().reachedServer().isEmpty());
+    Wait.until("a refusal", () -> url.primaryChoice().connections.reachedServer().isEmpty());
     link.execute("SELECT pg_sleep(3)");
 
     standby.promote();

@@ -2,7 +2,6 @@ package tidemark.postgres.connect;
 
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.jdbc.PgStatement;
@@ -31,8 +30,8 @@ final class AddressWatch implements AutoCloseable {
   /** To the server that last let us in. */
   private @Nullable Link last;
 
-  /** The run and the host for which this process has recorded the {@link Seat}. */
-  private String seated = "";
+  /** The last that this process has recorded. */
+  private @Nullable Seat seated;
 
   private long seatDueNanos;
 
@@ -46,10 +45,10 @@ final class AddressWatch implements AutoCloseable {
       Link link = Link.open(url);
       close();
       last = link;
-      url.primaryChoice().onReached(link.primary(), url.machine().nowNanos());
+      url.primaryChoice().connections.onReached(link.primary());
     } catch (SQLException e) {
       LOG.debug("Cannot reach {}", url, e);
-      url.primaryChoice().onReached("", url.machine().nowNanos());
+      url.primaryChoice().connections.onReached("");
       boolean isFull = String.valueOf(e.getSQLState()).startsWith("53");
       int patience = isFull ? PATIENCE_IF_FULL : 1;
       if (HostWatch.isRefusal(e)
@@ -60,34 +59,54 @@ final class AddressWatch implements AutoCloseable {
         LOG.warn("{} now leads to another server, which says: {}", url, Link.describe(e));
         // The verdict on a busy server may be wrong, so a new connection may lead there again.
         if (!isFull) {
-          url.primaryChoice().bar(last.primary(), url.machine().nowNanos());
+          url.primaryChoice().connections.bar(last.primary(), url.machine().nowNanos());
         }
-        url.primaryChoice().onLeft(last.primary());
+        url.primaryChoice().connections.onLeft(last.primary());
         close();
       }
     }
   }
 
-  /** A link to the URL's only host, if that is a standby, as a second home's is. */
-  Optional<Link> loneStandby() {
-    return Optional.ofNullable(last).filter(Link::isOnStandby);
+  /** Does a chore at the URL's only host, if that is a standby, as a second home's is. */
+  void onLoneStandby(HostWatch.Chore chore) throws SQLException {
+    if (last != null && last.isOnStandby()) {
+      chore.run(last);
+    } else if (url.primaryChoice().isLoneStandby()) {
+      try (Link link = Link.openUnguarded(url, url.hosts().getFirst())) {
+        chore.run(link);
+        link.hangUp();
+      }
+    }
   }
 
-  /** Once for each run and host, so that nodes which spell a host differently do not take turns. */
+  /** Once for each seat, so that nodes which spell a host differently do not take turns. */
   void recordSeat() {
     Link link = last;
-    Host host = link == null ? null : url.primaryChoice().hostOf(link.primary()).orElse(null);
+    PrimaryChoice choice = url.primaryChoice();
+    Host host = link == null ? null : link.host().orElse(null);
     if (link == null || host == null) {
       return;
     }
     try {
-      Seat seat = Seat.read(link);
-      url.primaryChoice().onSeat(host, seat);
+      if (choice.isUnwatched(url)) {
+        link.report(host);
+      }
+      Seat used = choice.seat();
+      if (used == null || !used.server().equals(link.primary()) || !choice.allows(host)) {
+        return;
+      }
+      Seat held = Seat.read(link);
       boolean isCurrent =
-          seated.equals(link.primary() + host) && seat.server().equals(link.primary());
+          used.equals(seated)
+              && held != null
+              && held.record() != null
+              && held.server().equals(used.server());
       if (!isCurrent && url.machine().nowNanos() - seatDueNanos >= 0 && Seat.hasPlace(link)) {
-        Seat.record(link, host, url.primaryChoice().adoptionAt(host));
-        seated = link.primary() + host;
+        Seat.record(link, url, used);
+        seated = used;
+        if (choice.isUnwatched(url)) {
+          link.report(host);
+        }
       }
     } catch (SQLException e) {
       LOG.debug("Cannot record that {} is the primary", host, e);

@@ -15,7 +15,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Reign;
 import tidemark.postgres.connect.PostgresUrl.Host;
-import tidemark.postgres.connect.PrimaryChoice.Primary;
 
 /**
  * Keeps a URL's {@link PrimaryChoice} current, over a connection to each of its hosts if it has
@@ -53,7 +52,7 @@ public final class HostWatch implements AutoCloseable {
   }
 
   /** A standby has the timeline 0. */
-  private record Look(long timeline, boolean hasSlot, Seat seat) {}
+  private record Look(long timeline, boolean hasSlot, @Nullable String seat) {}
 
   /** Only a home node leaves its mark on the primary. */
   private enum Purpose {
@@ -62,6 +61,7 @@ public final class HostWatch implements AutoCloseable {
   }
 
   private final PostgresUrl url;
+  private final Purpose purpose;
   private final ScheduledExecutorService threads;
   private final AtomicInteger unseen;
 
@@ -84,12 +84,13 @@ public final class HostWatch implements AutoCloseable {
   /** Returns once it has asked every host, so that an old primary is not used even at first. */
   private HostWatch(PostgresUrl url, Supplier<Chore> chores, Purpose purpose) {
     this.url = url;
+    this.purpose = purpose;
     List<Host> hosts = url.hosts().size() > 1 ? url.hosts() : List.of();
     unseen = new AtomicInteger(hosts.size());
     // One is left for timeouts.
     threads = url.machine().newThreads("postgres-watch", 2 * hosts.size() + 2);
-    if (purpose == Purpose.SERVE && !hosts.isEmpty()) {
-      url.primaryChoice().demandLooks();
+    if (purpose == Purpose.SERVE) {
+      url.primaryChoice().serve(url);
     }
     url.primaryChoice().beginFirstLooks();
     hosts.forEach(host -> threads.execute(() -> watch(host, chores.get())));
@@ -97,7 +98,7 @@ public final class HostWatch implements AutoCloseable {
     try {
       url.machine().await(allSeen, hosts.isEmpty() ? Duration.ZERO : FIRST_LOOK);
       url.primaryChoice().endFirstLooks();
-      threads.execute(() -> redial(purpose, chores.get()));
+      threads.execute(() -> redial(chores.get()));
       url.machine().await(hasDialled, REDIAL_PERIOD);
     } catch (InterruptedException e) {
       close();
@@ -105,14 +106,18 @@ public final class HostWatch implements AutoCloseable {
     }
   }
 
-  private void redial(Purpose purpose, Chore chore) {
+  private void redial(Chore chore) {
     try (AddressWatch address = new AddressWatch(url)) {
       while (true) {
         address.dial();
         hasDialled.complete(true);
         if (purpose == Purpose.SERVE) {
           address.recordSeat();
-          address.loneStandby().ifPresent(link -> attempt(chore, link, url.hosts().getFirst()));
+          try {
+            address.onLoneStandby(chore);
+          } catch (SQLException e) {
+            LOG.debug("Cannot tidy {}", url, e);
+          }
         }
         url.machine().sleep(REDIAL_PERIOD);
       }
@@ -160,8 +165,7 @@ public final class HostWatch implements AutoCloseable {
             Look look =
                 link.one(
                     LOOK,
-                    row ->
-                        new Look(row.getLong(1), row.getBoolean(2), Seat.parse(row.getString(3))),
+                    row -> new Look(row.getLong(1), row.getBoolean(2), row.getString(3)),
                     url.cluster().publication());
             if (isLost) {
               isLost = false;
@@ -170,11 +174,10 @@ public final class HostWatch implements AutoCloseable {
             long timeline = look.timeline;
             if (timeline != 0) {
               url.primaryChoice().onPrimary(host, primary(look, server, system));
-            } else {
+            } else if (isNew) {
+              // A server never goes back to being a standby while a connection lasts.
               url.primaryChoice().onLook(host, PrimaryChoice.Role.STANDBY);
-              if (isNew) {
-                url.primaryChoice().onStandbyDialled(host);
-              }
+              url.primaryChoice().connections.onStandbyDialled(host);
             }
             isNew = false;
             wasStandby = timeline == 0;
@@ -220,15 +223,12 @@ public final class HostWatch implements AutoCloseable {
   }
 
   private Primary primary(Look look, String server, long system) {
-    Seat seat = look.seat;
-    boolean isOfThisReign = seat.timeline() == look.timeline;
-    return new Primary(
-        server,
-        new Reign(system, look.timeline, seat.adoption()),
-        look.hasSlot,
-        seat.wasUsed(),
-        isOfThisReign ? url.listed(seat.host()).orElse(null) : null,
-        isOfThisReign && seat.server().equals(server));
+    Reign reign = new Reign(system, look.timeline);
+    Seat seat = Seat.parse(look.seat, reign);
+    // A command chooses only among the hosts that it is given.
+    boolean isBinding =
+        seat != null && (purpose == Purpose.SERVE || url.listed(seat.host()).isPresent());
+    return new Primary(server, reign, look.hasSlot, isBinding ? seat : null);
   }
 
   /** Whether it is the word of a server that is neither starting nor stopping, or of its TLS. */

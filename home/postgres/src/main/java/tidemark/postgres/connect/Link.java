@@ -92,6 +92,7 @@ public final class Link implements AutoCloseable {
   private volatile boolean isWaiting;
   private volatile boolean isClosed;
   private String primary = "";
+  private Reign reign = new Reign(0, 0);
   private boolean isOnStandby;
 
   private Link(Connection connection, PostgresUrl url) {
@@ -136,9 +137,24 @@ public final class Link implements AutoCloseable {
     return primary;
   }
 
+  /** The system and the timeline of its server, if that was a primary. */
+  Reign reign() {
+    return reign;
+  }
+
+  /** Tells the choice what its server is, for a host that has no watch. */
+  void report(Host host) throws SQLException {
+    if (isOnStandby) {
+      url.primaryChoice().onLook(host, PrimaryChoice.Role.STANDBY);
+    } else {
+      url.primaryChoice()
+          .onPrimary(host, new Primary(primary, reign, /* hasSlot= */ false, Seat.nearest(this)));
+    }
+  }
+
   /** Where its server was last reached as a primary. */
   Optional<Host> host() {
-    return url.primaryChoice().hostOf(primary);
+    return url.primaryChoice().connections.hostOf(primary);
   }
 
   /** Whether a URL's only host was a standby as it was opened, as a second home's is. */
@@ -179,9 +195,12 @@ public final class Link implements AutoCloseable {
     SQLException failure = new SQLException("no host is the primary of the latest timeline");
     for (Host host : url.hosts()) {
       try {
+        if (url.primaryChoice().isUnwatched(url) && !url.primaryChoice().allows(host)) {
+          lookAt(url, host);
+        }
         if (url.primaryChoice().allows(host)) {
           Link link = connectUnlessReplaced(url, host, name, settings, properties);
-          url.primaryChoice().enter(link, host, link::close);
+          url.primaryChoice().connections.enter(link, host, link::close);
           link.identify(host);
           return link;
         }
@@ -197,6 +216,17 @@ public final class Link implements AutoCloseable {
     throw failure;
   }
 
+  private static void lookAt(PostgresUrl url, Host host) throws SQLException {
+    try (Link link = openUnguarded(url, host)) {
+      link.recognise();
+      link.report(host);
+      link.hangUp();
+    } catch (SQLException e) {
+      url.primaryChoice().onLook(host, null);
+      throw e;
+    }
+  }
+
   /** A dial to a machine that is off takes many seconds, in which its successor may take over. */
   private static Link connectUnlessReplaced(
       PostgresUrl url, Host host, String name, List<String> settings, Properties properties)
@@ -205,11 +235,11 @@ public final class Link implements AutoCloseable {
       return connect(url, host, name, settings, properties, /* givenUp= */ null);
     }
     CompletableFuture<SQLException> givenUp = new CompletableFuture<>();
-    url.primaryChoice().enter(givenUp, host, () -> givenUp.complete(displaced()));
+    url.primaryChoice().connections.enter(givenUp, host, () -> givenUp.complete(displaced()));
     try {
       return connect(url, host, name, settings, properties, givenUp);
     } finally {
-      url.primaryChoice().leave(givenUp);
+      url.primaryChoice().connections.leave(givenUp);
     }
   }
 
@@ -225,19 +255,26 @@ public final class Link implements AutoCloseable {
     }
   }
 
+  /** Finds out which run of a primary it has reached, if any. */
+  void recognise() throws SQLException {
+    Map.Entry<String, Long> found = startAndTimeline();
+    isOnStandby = found.getValue() == 0;
+    if (!isOnStandby) {
+      primary = found.getKey();
+      reign = new Reign(HostWatch.system(this), found.getValue());
+    }
+  }
+
   private void identify(Host host) throws SQLException {
     try {
-      Map.Entry<String, Long> found = startAndTimeline();
-      if (found.getValue() != 0) {
-        primary = found.getKey();
-        Reign reign = new Reign(HostWatch.system(this), found.getValue());
-        url.primaryChoice().onDialled(host, primary, reign, url.machine().nowNanos());
+      recognise();
+      if (isOnStandby) {
+        url.primaryChoice().connections.onStandbyDialled(host);
       } else {
-        isOnStandby = true;
-        url.primaryChoice().onStandbyDialled(host);
+        url.primaryChoice().connections.onDialled(host, primary, reign, url.machine().nowNanos());
       }
       if (!primary.isEmpty()
-          && !url.primaryChoice().identify(this, primary, url.machine().nowNanos())) {
+          && !url.primaryChoice().connections.identify(this, primary, url.machine().nowNanos())) {
         throw displaced();
       }
     } catch (SQLException e) {
@@ -404,7 +441,7 @@ public final class Link implements AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    url.primaryChoice().leave(this);
+    url.primaryChoice().connections.leave(this);
     siblings.forEach(Link::close);
     if (isWaiting) {
       isWaiting = false;

@@ -1,82 +1,33 @@
 package tidemark.postgres.connect;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.HomePrimary;
 import tidemark.core.Reign;
+import tidemark.core.ServerRecord;
 import tidemark.postgres.connect.PostgresUrl.Host;
 
 /**
- * Which of a URL's hosts may be used. A primary that has been replaced does not know it, and goes
- * on answering reads with its old rows. Only its successor's later timeline gives it away. Until a
- * {@link HostWatch} has found a primary, every host may be tried.
- *
- * <p>A copy that is started as a primary has no later timeline, and looks just like the real one.
- * So a host takes over only with some sign that it has the right, such as an operator's adoption:
- * see {@link #mayBegin} and {@link Seat}.
- *
- * <p>A host that runs but turns the watch away could be that successor. So no other is used until
- * it lets the watch in.
- *
- * <p>A host's name or address may also be moved to another server, while connections to the old one
- * live on. Those are closed once a new connection has shown that. Thread-safe.
+ * Which of a URL's hosts may be used: those that lead to the server with the highest {@link Seat}
+ * that this node has heard of. The seat moves by an adoption, or to a promoted standby that the
+ * cluster's {@link ServerRecord} lists. A primary that has been replaced does not know it, so none
+ * is used while another host {@linkplain #doubt may have taken over}. Thread-safe.
  */
 public final class PrimaryChoice {
   private static final Logger LOG = LoggerFactory.getLogger(PrimaryChoice.class);
-
   private static final String REMEDY =
       "run `tidemark postgres adopt` with a URL of that host alone";
-
-  /**
-   * What a look at a primary has shown.
-   *
-   * @param server its run
-   * @param hasSlot whether it has Tidemark's, which no base backup and no rewound server does
-   * @param hasSeat whether it has a {@link Seat} that was ever used
-   * @param usedAt the listed host at which its {@link Seat} says that home used it in this reign
-   * @param isUsedRun whether that names this very run
-   */
-  record Primary(
-      String server,
-      Reign reign,
-      boolean hasSlot,
-      boolean hasSeat,
-      @Nullable Host usedAt,
-      boolean isUsedRun) {}
-
-  /** What is to outlast a restart about a host that has been a primary. */
-  record Past(Reign reign, @Nullable Host successor) {}
-
-  /** Names are cached, so for a while a moved one may lead to either server. */
-  private static final long DISPLACED_NANOS = TimeUnit.SECONDS.toNanos(60);
-
-  /**
-   * The watch dials every second, but a dial of a silent server fails only after many more. This
-   * must stay below the 5 s after which caches take a running primary for an unfenced one.
-   */
-  private static final long RUNNING_NANOS = TimeUnit.SECONDS.toNanos(3);
-
-  private record Dialled(String server, Reign reign, long nanos) {}
-
-  /** The server is empty until it is known. */
-  private record Use(Host host, String server, Runnable end) {}
-
-  /** As each host was when it was last seen as a primary, so that an outage revives nobody. */
-  private final Map<Host, Reign> reigns = new HashMap<>();
 
   /** What a look has found a host to be. One that is down, silent or refuses us has none. */
   enum Role {
@@ -84,246 +35,105 @@ public final class PrimaryChoice {
     STANDBY
   }
 
-  /** In the order in which they came within reach. */
-  private final Map<Host, Role> roles = new LinkedHashMap<>();
+  public final Connections connections = new Connections(this::allows);
+  private final Membership membership = new Membership();
+  private final List<Standby> standbys = new CopyOnWriteArrayList<>();
+  private final Map<Host, Role> roles = new HashMap<>();
 
-  /**
-   * Who has replaced a host in its last reign. The successor's own reign may stop showing that. A
-   * {@linkplain #isBystander bystander} has itself here, as nobody is known to have replaced it.
-   */
-  private final Map<Host, Host> successors = new HashMap<>();
-
-  /** The run of a primary to which each host last led. */
-  private final Map<Host, Dialled> servers = new HashMap<>();
-
-  /** What the watch last found at each primary. Several hosts may lead to one run. */
-  private final Map<Host, Primary> watched = new HashMap<>();
-
-  /** Runs to which their host no longer leads, and since when. */
-  private final Map<String, Long> displaced = new HashMap<>();
-
-  /** The last adoption that this process has read in a {@link Seat}, and not only been told of. */
-  private long shownAdoption;
-
-  /** The adoption that was in force when each host was last seen as a standby. */
-  private final Map<Host, Long> standbyAdoptions = new HashMap<>();
-
-  private boolean mustSeeFirst;
-  private boolean isStarting;
-  private final Map<Host, Primary> firstLooks = new LinkedHashMap<>();
-
-  /** Primaries that were found together, and that nothing tells apart. */
-  private final Set<Host> twins = new LinkedHashSet<>();
-
-  private volatile String reachedServer = "";
-  private volatile @Nullable Reign reachedReign;
-  private volatile long reachedNanos;
-  private boolean hasLearned;
+  /** Each host that was a primary when it last answered, so that an outage settles nothing. */
+  private final Map<Host, Primary> found = new LinkedHashMap<>();
 
   /** What each host has said that runs, but refuses the watch's login or its query. */
   private final Map<Host, String> refusals = new LinkedHashMap<>();
 
-  private final Map<Object, Use> uses = new LinkedHashMap<>();
+  /** Null except while a {@link HostWatch} starts. */
+  private @Nullable Map<Host, Primary> firstLooks;
 
-  private final List<Standby> standbys = new CopyOnWriteArrayList<>();
+  /** Primaries that were found together, and that nothing tells apart. */
+  private List<Host> twins = List.of();
 
+  private @Nullable Seat seat;
+  private volatile @Nullable String estrangement;
   private volatile Runnable onChange = () -> {};
 
-  /**
-   * Takes up what an earlier process or another home node knew. The first such word outweighs this
-   * process's own looks, which will be repeated. Any other counts only for later timelines, and for
-   * a successor whose reign is news.
-   */
-  void learn(Map<Host, Past> pasts) {
-    synchronized (this) {
-      Map<Host, Past> before = pasts();
-      if (!hasLearned && !pasts.isEmpty()) {
-        hasLearned = true;
-        reigns.clear();
-        successors.clear();
-      }
-      List<Host> incumbents = reigns.keySet().stream().filter(this::isIncumbent).toList();
-      List<Host> upgraded =
-          pasts.keySet().stream().filter(host -> isUpgradedSuccessor(host, pasts)).toList();
-      List<Host> news =
-          pasts.entrySet().stream()
-              .filter(
-                  each ->
-                      isNews(each.getKey(), each.getValue().reign)
-                          || upgraded.contains(each.getKey()))
-              .map(Map.Entry::getKey)
-              .toList();
-      pasts.forEach(
-          (host, past) -> {
-            if (news.contains(host)) {
-              reigns.put(host, past.reign);
-              successors.compute(host, (_, _) -> past.successor);
-            } else if (past.successor != null
-                && (news.contains(past.successor) || isBystander(host))
-                && past.reign.equals(reigns.get(host))) {
-              successors.put(host, past.successor);
-            }
-          });
-      for (Host successor : upgraded) {
-        incumbents.stream()
-            .filter(own -> !news.contains(own))
-            .forEach(own -> successors.putIfAbsent(own, successor));
-      }
-      noteSuccessors();
-      if (before.equals(pasts())) {
-        return;
+  public synchronized boolean allows(Host host) {
+    return seat == null
+        ? membership.served() == null && doubt(host) == null
+        : hasSeat(host) && doubt(host) == null;
+  }
+
+  private boolean hasSeat(Host host) {
+    if (seat == null || whyNotOurs(host) != null) {
+      return false;
+    }
+    return roles.get(host) == Role.PRIMARY
+        ? seen(host).server().equals(seat.server())
+        : seat.host().equals(host.toString());
+  }
+
+  private @Nullable String whyNotOurs(Host host) {
+    return membership.estrangement(host, found.get(host), seat);
+  }
+
+  /** Why another host may have taken over from this one; null if none can have. */
+  private @Nullable String doubt(Host host) {
+    if (!twins.isEmpty()) {
+      return "%s were all primaries as home started, so one is a copy. Make that a standby. To use one of them, %s"
+          .formatted(twins, REMEDY);
+    }
+    for (Host other : found.keySet()) {
+      if (seat != null && !other.equals(host) && membership.mayRival(seen(other), seat)) {
+        return "%s may have taken over from %s. Make one of them a standby. To use either, %s"
+            .formatted(other, seat.host(), REMEDY);
       }
     }
-    endForbiddenUses();
-    onChange.run();
-  }
-
-  /** From now on no word outweighs this process's own looks. */
-  public synchronized void trustOwnLooks() {
-    hasLearned = true;
-  }
-
-  synchronized boolean isOutdatedBy(Map<Host, Past> pasts) {
-    List<Reign> own = reigns.keySet().stream().filter(this::isIncumbent).map(this::reign).toList();
-    return pasts.values().stream().anyMatch(past -> own.stream().allMatch(past.reign::follows))
-        || pasts.keySet().stream().anyMatch(host -> isUpgradedSuccessor(host, pasts));
-  }
-
-  /**
-   * Whether a word says that the very reigns in use here have ended, and that this host rules with
-   * a system which is new to this node. An upgrade leaves no timeline to show that. If either node
-   * has only set the other's primary aside, that system must also be the younger.
-   */
-  private boolean isUpgradedSuccessor(Host host, Map<Host, Past> pasts) {
-    Past claimed = Objects.requireNonNull(pasts.get(host));
-    boolean isKnown =
-        reigns.values().stream().anyMatch(known -> known.system() == claimed.reign.system());
-    Predicate<Host> hasEnded =
-        own -> {
-          Past past = pasts.get(own);
-          return past != null
-              && past.successor != null
-              && (isYounger(claimed.reign, reign(own)) || !(isKnown || past.successor.equals(own)))
-              && past.reign.equals(reign(own));
-        };
-    return claimed.successor == null
-        && isNewSystem(claimed.reign)
-        && reigns.keySet().stream().filter(this::isIncumbent).allMatch(hasEnded);
-  }
-
-  private boolean isNewSystem(Reign reign) {
-    return !isFollowed(reign)
-        && reigns.keySet().stream()
-            .noneMatch(host -> !isBystander(host) && reign(host).system() == reign.system());
-  }
-
-  /**
-   * Whether a host was set aside only for running beside the primary, with a system that is not
-   * known to have ruled. That is a guess, which another node may know to be wrong.
-   */
-  private boolean isBystander(Host host) {
-    return host.equals(successors.get(host));
-  }
-
-  /**
-   * Whether a host runs beside the primary that this node knows, with a new system that other home
-   * nodes have used. It may have taken over and been upgraded while this node was down.
-   */
-  private boolean mayBeUpgradedSuccessor(Host host) {
-    Primary found = seen(host);
-    return host.equals(found.usedAt)
-        && !isIncumbent(host)
-        && isNewSystem(found.reign)
-        && sitting()
-            .filter(known -> !found.reign.follows(reign(known)))
-            .filter(known -> mayHaveBeenUsedAfter(host, known))
-            .isPresent();
-  }
-
-  /** A system's id begins with the time of its making, so an upgrade gives a higher one. */
-  private static boolean isYounger(Reign one, Reign other) {
-    return Long.compareUnsigned(one.system(), other.system()) > 0;
-  }
-
-  /** The seat of the known one may be this node's own work. */
-  private boolean mayHaveBeenUsedAfter(Host host, Host known) {
-    Primary found = seen(host);
-    return found.isUsedRun
-        || (found.hasSeat && isYounger(found.reign, reign(known)))
-        || (!seen(known).isUsedRun && !isBystander(host));
-  }
-
-  private Optional<Host> possibleUpgradedSuccessor() {
-    return withRole(Role.PRIMARY).stream().filter(this::mayBeUpgradedSuccessor).findFirst();
-  }
-
-  private boolean isNews(Host host, Reign reign) {
-    Reign own = reigns.get(host);
-    if (own == null || reign.follows(own)) {
-      return true;
+    for (Host other : refusals.keySet()) {
+      // A former primary is often fenced in that way.
+      if (!other.equals(host) && (seat == null || !seat.former().contains(other.toString()))) {
+        return "%s may have taken over from %s, and does not let home ask: %s. Mend that, or take it out of the URL"
+            .formatted(other, host, refusals.get(other));
+      }
     }
-    // A reign from before an upgrade says nothing of one that has replaced the upgraded server.
-    return own.system() != reign.system()
-        && !own.follows(reign)
-        && reigns.keySet().stream()
-            .filter(this::isIncumbent)
-            .map(this::reign)
-            .anyMatch(reign::follows);
+    return null;
   }
 
-  synchronized Map<Host, Past> pasts() {
-    Map<Host, Past> pasts = new HashMap<>();
-    reigns.forEach((host, reign) -> pasts.put(host, new Past(reign, successors.get(host))));
-    return pasts;
-  }
-
-  private void noteSuccessors() {
-    reigns.forEach(
-        (host, own) ->
-            reigns.forEach(
-                (other, later) -> {
-                  if (later.follows(own)) {
-                    successors.put(host, other);
-                  }
-                }));
-  }
-
-  /** The run of a server to which the watch's last new connection led; empty if that failed. */
-  public String reachedServer() {
-    return reachedServer;
-  }
-
-  void onReached(String server, long nowNanos) {
-    if (!server.equals(reachedServer)) {
-      reachedReign = null;
+  /** Why no server that runs is used; null if one is, or none runs. */
+  public synchronized @Nullable String objection() {
+    if (running().anyMatch(this::allows)) {
+      return null;
     }
-    reachedServer = server;
-    reachedNanos = nowNanos;
+    return Stream.of(
+            Stream.ofNullable(estrangement),
+            running().filter(host -> seat == null || hasSeat(host)).map(this::doubt),
+            refusals.keySet().stream().map(this::doubt),
+            running().map(this::whyUnseated))
+        .flatMap(reasons -> reasons.filter(Objects::nonNull))
+        .findFirst()
+        .orElse(
+            seat == null && membership.served() != null
+                ? "no host has answered as a primary"
+                : null);
   }
 
-  /** That of the {@link #reachedServer}; null until its {@link Seat} has been read. */
-  public @Nullable Reign reachedReign() {
-    return reachedReign;
+  private @Nullable String whyUnseated(Host host) {
+    if (seat == null) {
+      return null;
+    }
+    return seat.former().contains(host.toString()) || seat.reign().follows(seen(host).reign())
+        ? "%s is not used, since %s has replaced it. To go back to it, %s"
+            .formatted(host, seat.host(), REMEDY)
+        : "%s is not used, since nothing shows that it has taken over from %s, and it may be a copy that lacks later writes. To use it, %s"
+            .formatted(host, seat.host(), REMEDY);
   }
 
-  /** The {@link #reachedReign}, but null once its server has been silent for a few seconds. */
-  public @Nullable Reign runningReign(long nowNanos) {
-    return nowNanos - reachedNanos < RUNNING_NANOS ? reachedReign : null;
+  /** Why this node must take no part: its URL leads only to a primary that is not the cluster's. */
+  public @Nullable String estrangement() {
+    return estrangement;
   }
 
-  synchronized void onSeat(Host host, Seat seat) {
-    Reign dialled = Objects.requireNonNull(servers.get(host)).reign;
-    reachedReign =
-        new Reign(
-            dialled.system(), dialled.timeline(), Math.max(seat.adoption(), adoptionAt(host)));
-  }
-
-  void onChange(Runnable listener) {
-    onChange = listener;
-  }
-
-  void watchWith(Standby standby) {
-    standbys.add(standby);
+  /** Whether a host that refuses the watch may have taken over. */
+  public synchronized boolean isInDoubt() {
+    return !refusals.isEmpty() && running().anyMatch(host -> doubt(host) != null);
   }
 
   /** Whether a host may be used, by what every standby within reach says after this call. */
@@ -333,491 +143,241 @@ public final class PrimaryChoice {
         .thenApply(_ -> allows(host));
   }
 
-  public synchronized boolean allows(Host host) {
-    return isLatest(host)
-        && rival(host) == null
-        && !isTwin(host)
-        && possibleUpgradedSuccessor().isEmpty();
+  void watchWith(Standby standby) {
+    standbys.add(standby);
   }
 
-  private boolean isLatest(Host host) {
-    if (!isIncumbent(host)) {
-      return reigns.isEmpty() && !mustSeeFirst;
-    }
-    return sitting().map(first -> isSameServer(first, host)).orElse(true);
+  /** From now on the record binds this node, and a host is not tried until it has been seen. */
+  synchronized void serve(PostgresUrl url) {
+    membership.serve(url);
   }
 
-  private boolean isIncumbent(Host host) {
-    return reigns.containsKey(host) && !successors.containsKey(host);
+  /** Whether this is the lone host of a home node's URL, which no watch looks at. */
+  synchronized boolean isUnwatched(PostgresUrl url) {
+    PostgresUrl served = membership.served();
+    return served != null && served.hosts().size() == 1 && served.database().equals(url.database());
   }
 
-  /** Of primaries that nothing else tells apart, the one that was there first is kept. */
-  private Optional<Host> sitting() {
-    return withRole(Role.PRIMARY).stream()
-        .filter(this::isIncumbent)
-        .min(Comparator.comparing(host -> !seen(host).hasSlot));
-  }
-
-  private Primary seen(Host host) {
-    return Objects.requireNonNull(watched.get(host));
-  }
-
-  private boolean isSameServer(Host one, Host other) {
-    Primary there = watched.get(other);
-    return one.equals(other)
-        || (there != null && watched.containsKey(one) && seen(one).server.equals(there.server));
-  }
-
-  /** A host that refuses the watch, and may have taken over from this one; null if none does. */
-  private @Nullable Host rival(Host host) {
-    for (Host other : refusals.keySet()) {
-      // A former primary is often fenced in that way.
-      if (!other.equals(host) && !successors.containsKey(other)) {
-        return other;
-      }
-    }
-    return null;
-  }
-
-  /** Whether a host that refuses the watch may have taken over. */
-  public synchronized boolean isInDoubt() {
-    return refusals.keySet().stream().anyMatch(host -> !successors.containsKey(host))
-        && objection() != null;
-  }
-
-  /** Why a primary that runs is not used; null if there is no such one. */
-  public synchronized @Nullable String objection() {
-    if (twins.stream().anyMatch(this::isTwin)) {
-      return "%s were all primaries as home started, so one is a copy. Make that a standby. To use one of them, %s"
-          .formatted(twins, REMEDY);
-    }
-    Optional<Host> upgraded = possibleUpgradedSuccessor();
-    if (upgraded.isPresent()) {
-      return "%s may have taken over and been upgraded while this node was down. Make the former primary a standby. To use either, %s"
-          .formatted(upgraded.get(), REMEDY);
-    }
-    String why = reigns.isEmpty() && mustSeeFirst ? "no host has answered as a primary" : null;
-    for (Host host : refusals.keySet()) {
-      if (rival(host) != null) {
-        why = "%s does not let home watch for a failover: %s".formatted(host, refusals.get(host));
-      }
-    }
-    for (Host host : withRole(Role.PRIMARY)) {
-      Host rival = rival(host);
-      Host ruler = isIncumbent(host) ? null : ruler(host);
-      if (ruler != null && !isFollowed(seen(host).reign)) {
-        why =
-            "%s is not used, since nothing shows that it has taken over from %s, and it may be a copy that lacks later writes. To use it, %s"
-                .formatted(host, ruler, REMEDY);
-      } else if (ruler != null) {
-        why =
-            "%s is not used, since %s has replaced it. To go back to it, %s"
-                .formatted(host, ruler, REMEDY);
-      } else if (rival != null) {
-        return "%s may have taken over from %s, and does not let home ask: %s. Mend that, or take it out of the URL"
-            .formatted(rival, host, refusals.get(rival));
-      }
-    }
-    return why;
-  }
-
-  /** The host for whose sake this one is not used. */
-  private @Nullable Host ruler(Host host) {
-    return successors.containsKey(host) && !isBystander(host)
-        ? successors.get(host)
-        : reigns.keySet().stream().filter(this::isIncumbent).findFirst().orElse(null);
-  }
-
-  private boolean isFollowed(Reign reign) {
-    return reigns.values().stream().anyMatch(other -> other.follows(reign));
-  }
-
-  /** One host for each server that runs as a primary, unless another has a later timeline. */
-  public synchronized List<Host> primaries() {
-    Map<String, Host> byServer = new LinkedHashMap<>();
-    withRole(Role.PRIMARY).stream()
-        .filter(host -> !isFollowed(seen(host).reign))
-        .forEach(host -> byServer.putIfAbsent(seen(host).server, host));
-    return List.copyOf(byServer.values());
-  }
-
-  /** Those that run as primaries beside the one in use, or in its place, and are other servers. */
-  public synchronized List<Host> unusedPrimaries() {
-    return withRole(Role.PRIMARY).stream().filter(host -> !isLatest(host)).toList();
-  }
-
-  private List<Host> withRole(Role role) {
-    return roles.keySet().stream().filter(host -> roles.get(host) == role).toList();
-  }
-
-  /**
-   * Notes a connection, which {@code end} must close without blocking once its host may no longer
-   * be used. That may be at once.
-   */
-  public void enter(Object connection, Host host, Runnable end) {
-    synchronized (this) {
-      if (allows(host)) {
-        uses.put(connection, new Use(host, "", end));
-        return;
-      }
-    }
-    end.run();
-  }
-
-  /**
-   * Notes which run of a primary a connection has reached.
-   *
-   * @return false if the connection must not be used, since its host has moved on from there
-   */
-  public synchronized boolean identify(Object connection, String server, long nowNanos) {
-    Use own = uses.get(connection);
-    displaced.values().removeIf(since -> nowNanos - since > DISPLACED_NANOS);
-    if (own == null || displaced.containsKey(server)) {
-      return false;
-    }
-    uses.put(connection, new Use(own.host, server, own.end));
-    return true;
-  }
-
-  /**
-   * Notes where a new connection to a host has led, and ends those that are on a server which is
-   * not to be used. A lower timeline may be that of a former primary, to which the host has
-   * strayed, or that of a restored one, to which it has moved. So the higher is used only if it is
-   * dialled again.
-   */
-  void onDialled(Host host, String server, Reign reign, long nowNanos) {
-    List<Use> ended = new ArrayList<>();
-    synchronized (this) {
-      displaced.values().removeIf(since -> nowNanos - since > DISPLACED_NANOS);
-      Dialled now = new Dialled(server, reign, nowNanos);
-      Dialled last = servers.getOrDefault(host, now);
-      boolean isOther = !last.server.equals(server);
-      if (isOther && last.reign.follows(reign) && nowNanos - last.nanos < DISPLACED_NANOS) {
-        if (displaced.putIfAbsent(server, nowNanos) == null) {
-          uses.values().removeIf(use -> use.host.equals(host) && ended.add(use));
-        }
-      } else {
-        if (isOther) {
-          LOG.info("{} has restarted, or now leads to another server", host);
-          displaced.putIfAbsent(last.server, nowNanos);
-        }
-        servers.put(host, now);
-      }
-      uses.values().removeIf(use -> displaced.containsKey(use.server) && ended.add(use));
-    }
-    ended.forEach(use -> use.end.run());
-  }
-
-  /** A host that has moved to a standby is about to have it promoted, so its primary is left. */
-  void onStandbyDialled(Host host) {
-    end(use -> use.host.equals(host) && !use.server.isEmpty());
-  }
-
-  /** Refuses a server for a while, even if a host leads there. */
-  synchronized void bar(String server, long nowNanos) {
-    displaced.put(server, nowNanos);
-  }
-
-  /** Ends the use of a server to which its host no longer leads. */
-  void onLeft(String server) {
-    end(use -> use.server.equals(server));
-  }
-
-  public synchronized void leave(Object connection) {
-    uses.remove(connection);
-  }
-
-  /** From now on a host is not tried until it has been seen, since it may turn out a copy. */
-  synchronized void demandLooks() {
-    mustSeeFirst = true;
-  }
-
-  /** The host at which a new connection last reached a run of a primary. */
-  public synchronized Optional<Host> hostOf(String server) {
-    return servers.entrySet().stream()
-        .filter(each -> each.getValue().server.equals(server))
-        .max(Comparator.comparingLong(each -> each.getValue().nanos))
-        .map(Map.Entry::getKey);
+  synchronized boolean isLoneStandby() {
+    PostgresUrl served = membership.served();
+    return served != null && isUnwatched(served) && roles.containsValue(Role.STANDBY);
   }
 
   /** Primaries are judged only at {@link #endFirstLooks}, so that the quickest gains nothing. */
   synchronized void beginFirstLooks() {
-    isStarting = true;
+    firstLooks = new LinkedHashMap<>();
   }
 
   void endFirstLooks() {
     change(
         () -> {
-          isStarting = false;
-          firstLooks.replaceAll(this::withKnownAdoption);
-          firstLooks.forEach(this::noteOriginal);
-          List<Host> claimants = firstLooks.keySet().stream().filter(this::hasClaim).toList();
-          boolean hasIncumbent = claimants.stream().anyMatch(this::isIncumbent);
-          claimants.stream().filter(host -> isIncumbent(host) == hasIncumbent).forEach(twins::add);
-          if (!claimants.isEmpty()) {
-            firstLooks.keySet().stream().filter(this::seemsToReignStill).forEach(twins::add);
-          }
-          watched.putAll(firstLooks);
-          if (twins.stream().noneMatch(this::isTwin)) {
-            twins.clear();
-          }
-          firstLooks.keySet().stream()
-              .sorted(
-                  Comparator.comparing((Host host) -> !seemsToReignStill(host))
-                      .thenComparing(host -> !firstLook(host).hasSlot)
-                      .thenComparing(host -> !isIncumbent(host)))
-              .toList()
-              .forEach(host -> judge(host, firstLook(host)));
-          firstLooks.clear();
+          Map<Host, Primary> looks = Objects.requireNonNull(firstLooks);
+          firstLooks = null;
+          looks.forEach(this::takeSeatOf);
+          twins = Primary.twinsAmong(looks, seat);
+          looks.entrySet().stream()
+              .sorted(Comparator.comparing(look -> !look.getValue().hasSlot()))
+              .forEach(look -> judge(look.getKey(), look.getValue()));
         });
   }
 
-  private Primary firstLook(Host host) {
-    return Objects.requireNonNull(firstLooks.get(host));
-  }
-
-  private boolean hasClaim(Host host) {
-    return firstLook(host).hasSlot && isUnsurpassed(host);
-  }
-
-  /** Without the slot, it may be the real one from which that was dropped, or a base backup. */
-  private boolean seemsToReignStill(Host host) {
-    return firstLook(host).reign.equals(reigns.get(host)) && isUnsurpassed(host);
-  }
-
-  private boolean isUnsurpassed(Host host) {
-    Primary own = firstLook(host);
-    return !successors.containsKey(host)
-        && !isFollowed(own.reign)
-        && firstLooks.values().stream().noneMatch(other -> other.reign.follows(own.reign));
-  }
-
-  private boolean isTwin(Host host) {
-    return twins.contains(host)
-        && twins.stream()
-                .filter(each -> !successors.containsKey(each))
-                .map(each -> seen(each).server)
-                .distinct()
-                .count()
-            > 1;
-  }
-
-  /** That of a host which is in use, or 0. */
-  synchronized long adoptionAt(Host host) {
-    return isIncumbent(host) ? reign(host).adoption() : 0;
-  }
-
-  /**
-   * A publication that is made anew has lost its {@link Seat}, until a home node writes it back.
-   */
-  private Primary withKnownAdoption(Host host, Primary seen) {
-    Reign own = seen.reign;
-    long known = isNewcomerWithoutSeat(host, seen) ? erasedAdoption() : adoptionAt(host);
-    if (roles.get(host) == Role.STANDBY || isOnNewTimeline(host, seen)) {
-      // It was promoted after that adoption, whether or not it had replayed it.
-      known = Math.max(known, standbyAdoptions.getOrDefault(host, 0L));
-    }
-    Reign reign = new Reign(own.system(), own.timeline(), Math.max(own.adoption(), known));
-    return new Primary(seen.server, reign, seen.hasSlot, seen.hasSeat, seen.usedAt, seen.isUsedRun);
-  }
-
-  private boolean isNewcomerWithoutSeat(Host host, Primary seen) {
-    return !seen.hasSeat && !isIncumbent(host) && isOnNewTimeline(host, seen);
-  }
-
-  private boolean isOnNewTimeline(Host host, Primary seen) {
-    Reign past = reigns.get(host);
-    return past == null
-        || past.system() != seen.reign.system()
-        || past.timeline() != seen.reign.timeline();
-  }
-
-  private long adoptionInForce() {
-    return reigns.keySet().stream().mapToLong(this::adoptionAt).max().orElse(0);
-  }
-
-  /**
-   * The adoption in force if no server has shown it, or else 0. A removal of Tidemark erases it on
-   * the standbys too, which must still be able to take over.
-   */
-  private long erasedAdoption() {
-    long known = adoptionInForce();
-    return known > shownAdoption ? known : 0;
-  }
-
-  void onPrimary(Host host, Primary seen) {
+  void onPrimary(Host host, Primary primary) {
     change(
         () -> {
-          shownAdoption = Math.max(shownAdoption, seen.reign.adoption());
-          if (isStarting) {
-            firstLooks.put(host, seen);
+          if (firstLooks != null) {
+            firstLooks.put(host, primary);
           } else {
-            judge(host, withKnownAdoption(host, seen));
+            takeSeatOf(host, primary);
+            judge(host, primary);
           }
         });
   }
 
-  private void judge(Host host, Primary found) {
-    watched.put(host, found);
+  private void takeSeatOf(Host host, Primary primary) {
+    Seat shown = membership.believableSeat(host, primary);
+    if (shown != null) {
+      merge(shown);
+      // A home node has used this very run since it restarted, which no copy of it can show.
+      if (primary.isUsedRun() && seat != null && seat.isAlike(shown) && !isSeatRunning()) {
+        seat = seat.movedTo(shown.host(), shown.server(), shown.reign(), 0);
+      }
+    }
+  }
+
+  private void merge(Seat told) {
+    Seat own = seat;
+    if (told.outranks(own)) {
+      twins = List.of();
+      seat = own == null ? told : told.after(own);
+      if (own != null && told.reign().adoption() > own.reign().adoption()) {
+        seat = seat.past(latestTimeline(own, told.reign().system()));
+      }
+    } else if (own != null && told.reign().equals(own.reign())) {
+      seat = own.past(told.passedTimeline());
+    }
+  }
+
+  private long latestTimeline(Seat own, long system) {
+    return Stream.concat(Stream.of(own.reign()), found.values().stream().map(Primary::reign))
+        .filter(reign -> reign.system() == system)
+        .mapToLong(Reign::timeline)
+        .reduce(own.passedTimeline(), Math::max);
+  }
+
+  private void judge(Host host, Primary primary) {
+    found.put(host, primary);
     refusals.remove(host);
     boolean isPromoted = roles.put(host, Role.PRIMARY) == Role.STANDBY;
-    if (isTwin(host) && twins.stream().allMatch(twin -> isOrPrecedes(twin, host))) {
-      twins.clear();
+    String name = host.toString();
+    if (whyNotOurs(host) != null || !membership.mayRule(host)) {
+      return;
+    } else if (seat == null) {
+      seat = twins.isEmpty() ? new Seat(name, primary.server(), primary.reign()) : null;
+      return;
     }
-    noteOriginal(host, found);
-    Host successor = successors.containsKey(host) ? ruler(host) : null;
-    if (!found.reign.equals(reigns.get(host))) {
-      // A twin's reign would outlast the doubt, and let any later copy at its address in.
-      if (isPromoted || (!isTwin(host) && !mayBeUpgradedSuccessor(host) && mayBegin(host, found))) {
-        begin(host, isPromoted);
-      }
-    } else if (successor != null && isSameServer(host, successor) && isIncumbent(successor)) {
-      begin(host, false);
-    }
-    // This one has just answered, so those that came after it have run beside it.
-    if (sitting().equals(Optional.of(host))
-        && !isTwin(host)
-        && possibleUpgradedSuccessor().isEmpty()) {
-      setAsideFor(host, withRole(Role.PRIMARY));
-      // Or else a former name of this server would keep its right, for any copy that it leads to.
-      withRole(Role.STANDBY).stream()
-          .filter(this::isIncumbent)
-          .forEach(standby -> successors.put(standby, host));
+    Host sitting = seatsHost().orElse(null);
+    boolean isSameHost = seat.host().equals(name);
+    if (!isSameHost && primary.succeeds(seat, isPromoted, sitting == null ? null : seen(sitting))) {
+      seat = seat.movedTo(name, primary.server(), primary.reign(), 1);
+      twins = List.of();
+    } else if (primary.server().equals(seat.server())) {
+      // The server may have left its former address.
+      boolean stays = sitting != null && !isSameHost && hasSeat(sitting);
+      seat = stays ? seat : seat.movedTo(name, primary.server(), primary.reign(), 0);
+    } else if (isSameHost && (primary.isLaterThan(seat) || !isSeatRunning())) {
+      int steps = primary.continues(seat) ? 0 : 1;
+      seat = seat.movedTo(name, primary.server(), primary.reign(), steps);
     }
   }
 
-  private boolean isOrPrecedes(Host other, Host host) {
-    return isSameServer(host, other) || seen(host).reign.follows(seen(other).reign);
+  private Optional<Host> seatsHost() {
+    return running().filter(host -> seat != null && seat.host().equals(host.toString())).findAny();
   }
 
-  /** What may be a copy names its original, of which this node may never have heard. */
-  private void noteOriginal(Host host, Primary found) {
-    Host original = found.usedAt;
-    if (original != null
-        && !original.equals(host)
-        && !found.isUsedRun
-        && !found.reign.equals(reigns.get(host))
-        && isNews(original, found.reign)) {
-      reigns.put(original, found.reign);
-      successors.remove(original);
-      noteSuccessors();
+  private boolean isSeatRunning() {
+    return running().anyMatch(this::hasSeat);
+  }
+
+  void onLook(Host host, @Nullable Role role) {
+    change(
+        () -> {
+          forget(host);
+          if (role != null) {
+            roles.put(host, role);
+            found.remove(host);
+            List<Host> left = twins.stream().filter(twin -> !twin.equals(host)).toList();
+            twins = left.size() > 1 ? left : List.of();
+          }
+        });
+  }
+
+  void onRefused(Host host, String error) {
+    change(
+        () -> {
+          forget(host);
+          refusals.put(host, error);
+        });
+  }
+
+  private void forget(Host host) {
+    roles.remove(host);
+    refusals.remove(host);
+    if (firstLooks != null) {
+      firstLooks.remove(host);
+    }
+  }
+
+  /** Takes up the seat that an earlier process or another node knew, if it is this cluster's. */
+  void learn(Seat told) {
+    change(
+        () -> {
+          if (membership.takeFromNode(told.record())) {
+            merge(told);
+          }
+        });
+  }
+
+  /** Takes up the record that this node's folder, a cache or another home node has kept. */
+  public void onKeptRecord(ServerRecord kept) {
+    if (!kept.equals(keptRecord())) {
+      change(() -> seat = membership.takeKept(kept, seat) ? seat : null);
     }
   }
 
   private void change(Runnable step) {
     boolean isChanged;
     synchronized (this) {
-      Map<Host, Past> before = pasts();
+      Seat before = seat();
+      ServerRecord kept = keptRecord();
       step.run();
-      isChanged = !before.equals(pasts());
-      if (isChanged) {
-        successors.keySet().forEach(old -> LOG.warn("Not using {}, but {}", old, ruler(old)));
+      Stream<Host> refused = isSeatRunning() ? Stream.of() : running();
+      estrangement = refused.map(this::whyNotOurs).filter(Objects::nonNull).findAny().orElse(null);
+      isChanged = !Objects.equals(before, seat()) || !Objects.equals(kept, keptRecord());
+      if (before != null && seat != null && !before.host().equals(seat.host())) {
+        LOG.warn("Not using {}, but {}", before.host(), seat.host());
       }
     }
-    endForbiddenUses();
+    connections.endForbidden();
     if (isChanged) {
       onChange.run();
     }
   }
 
-  /**
-   * Whether a primary whose promotion was not seen counts. It does if timelines or adoptions can
-   * decide, if it is the very server that was in use, or if it is of a new system and the old one's
-   * primary has become a standby. The slot shows nothing, since a copy of the disk has it too.
-   */
-  private boolean mayBegin(Host host, Primary found) {
-    List<Host> incumbents = reigns.keySet().stream().filter(this::isIncumbent).toList();
-    return found.isUsedRun
-        || isFollowed(found.reign)
-        || incumbents.stream()
-            .allMatch(
-                other ->
-                    roles.get(other) == Role.STANDBY
-                        && reign(other).system() != found.reign.system())
-        || incumbents.stream()
-            .anyMatch(other -> isSameServer(host, other) || found.reign.follows(reign(other)));
+  void onChange(Runnable listener) {
+    onChange = listener;
   }
 
-  private Reign reign(Host host) {
-    return Objects.requireNonNull(reigns.get(host));
+  /** Null until a primary has been seen or heard of. */
+  public synchronized @Nullable Seat seat() {
+    return seat == null ? null : seat.with(record());
   }
 
-  private void begin(Host host, boolean isPromoted) {
-    reigns.put(host, seen(host).reign);
-    successors.remove(host);
-    noteSuccessors();
-    // A standby that has missed a promotion or an upgrade gets no timeline that shows it.
-    if (isPromoted && isIncumbent(host)) {
-      setAsideFor(host, List.copyOf(reigns.keySet()));
+  public synchronized @Nullable ServerRecord record() {
+    return membership.record();
+  }
+
+  /** The same, but null while only this node's own server has shown it. */
+  public synchronized @Nullable ServerRecord keptRecord() {
+    return membership.keptRecord();
+  }
+
+  /** What caches with two homes are told. */
+  public synchronized @Nullable HomePrimary standing() {
+    String id = Optional.ofNullable(record()).map(ServerRecord::id).orElse("");
+    if (seat != null && isSeatRunning()) {
+      return new HomePrimary(id, seat.reign().adoption(), /* hasSeat= */ true);
     }
+    return running()
+        .filter(host -> whyNotOurs(host) != null && !membership.isForeign(seen(host)))
+        .map(host -> new HomePrimary(id, seen(host).reign().adoption(), false))
+        .findFirst()
+        .orElse(null);
   }
 
-  private void setAsideFor(Host host, List<Host> others) {
-    for (Host other : others) {
-      if (!isSameServer(other, host)) {
-        Reign reign = roles.get(other) == Role.PRIMARY ? seen(other).reign : reign(other);
-        Host successor = isNewSystem(reign) ? other : host;
-        reigns.put(other, reign);
-        successors.put(other, successor);
-      }
-    }
+  /** One host for each server that runs as a primary, unless another has a later timeline. */
+  public synchronized List<Host> primaries() {
+    Map<String, Host> byServer = new LinkedHashMap<>();
+    running()
+        .filter(host -> seat == null || hasSeat(host) || !seat.reign().follows(seen(host).reign()))
+        .forEach(host -> byServer.putIfAbsent(seen(host).server(), host));
+    return List.copyOf(byServer.values());
   }
 
-  /** Leaves out those that were seen before any adoption. */
-  synchronized Map<Host, Long> standbyAdoptions() {
-    return Map.copyOf(standbyAdoptions);
+  /** Those that run as primaries beside the one in use, or in its place, and are other servers. */
+  public synchronized List<Host> unusedPrimaries() {
+    return running().filter(host -> seat != null && !hasSeat(host)).toList();
   }
 
-  /** Takes an earlier process's or another node's word that a host was a standby after these. */
-  void learnStandbys(Map<Host, Long> adoptions) {
-    if (noteStandbys(adoptions)) {
-      onChange.run();
-    }
+  /** The URL's hosts that could not take over from the one in use, as the record lacks them. */
+  public synchronized List<Host> unlistedHosts() {
+    return isSeatRunning() ? membership.unlistedHosts() : List.of();
   }
 
-  private synchronized boolean noteStandbys(Map<Host, Long> adoptions) {
-    Map<Host, Long> news = new HashMap<>(adoptions);
-    news.entrySet().removeIf(it -> it.getValue() <= standbyAdoptions.getOrDefault(it.getKey(), 0L));
-    standbyAdoptions.putAll(news);
-    return !news.isEmpty();
+  private Stream<Host> running() {
+    return found.keySet().stream().filter(host -> roles.get(host) == Role.PRIMARY);
   }
 
-  void onLook(Host host, @Nullable Role role) {
-    boolean isNews = false;
-    synchronized (this) {
-      firstLooks.remove(host);
-      if (role == Role.STANDBY) {
-        twins.remove(host);
-        isNews = noteStandbys(Map.of(host, adoptionInForce()));
-      }
-      roles.compute(host, (_, _) -> role);
-      refusals.remove(host);
-    }
-    if (role != Role.STANDBY) {
-      endForbiddenUses();
-    } else if (isNews) {
-      onChange.run();
-    }
-  }
-
-  void onRefused(Host host, String error) {
-    synchronized (this) {
-      firstLooks.remove(host);
-      roles.remove(host);
-      refusals.put(host, error);
-    }
-    endForbiddenUses();
-  }
-
-  private void endForbiddenUses() {
-    end(use -> !allows(use.host));
-  }
-
-  private void end(Predicate<Use> isOver) {
-    List<Use> ended = new ArrayList<>();
-    synchronized (this) {
-      uses.values().removeIf(use -> isOver.test(use) && ended.add(use));
-    }
-    ended.forEach(use -> use.end.run());
+  private Primary seen(Host host) {
+    return Objects.requireNonNull(found.get(host));
   }
 }

@@ -3,68 +3,74 @@ package tidemark.postgres.connect;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.DurableFiles;
-import tidemark.postgres.connect.PostgresUrl.Host;
-import tidemark.postgres.connect.PrimaryChoice.Past;
+import tidemark.core.Reign;
+import tidemark.core.ServerRecord;
 
 /**
- * Keeps a URL's {@link PrimaryChoice} across restarts, so that a primary that was replaced is not
- * used again while its successor is down.
+ * Keeps the {@link Seat} and the {@link ServerRecord} of a URL's {@link PrimaryChoice} across
+ * restarts, on a line each. So a primary that was replaced is not used again while its successor is
+ * down, and neither is a server that a wrong URL names.
  */
 public final class TimelineFile {
   private static final Logger LOG = LoggerFactory.getLogger(TimelineFile.class);
   private static final long RETRY_SECONDS = 5;
 
   /**
-   * Such lines follow the {@link Failovers}: a host, and an adoption after which it was a standby.
+   * Earlier releases had a line for each host, with its system, its timeline and any adoption, and
+   * the host that had replaced it if one had.
    */
-  private static final Pattern STANDBY = Pattern.compile("(?m)^(\\S+) standby (\\d{1,18})\n");
+  private static final Pattern EARLIER_HOST =
+      Pattern.compile("(\\S+) (-?\\d{1,19}) (\\d{1,10})(?:@(\\d{1,18}))?( \\S+)?");
+
+  /** They also noted standbys, which no longer matters. */
+  private static final Pattern EARLIER_STANDBY = Pattern.compile("\\S+ standby \\d{1,18}");
 
   private final Path file;
   private final PostgresUrl url;
   private boolean willRetry;
 
-  /**
-   * Reads the file. A host that the URL no longer lists is forgotten, and a lone one is trusted.
-   */
+  /** Reads the file. Without a record, a host that the URL no longer lists is forgotten. */
   public TimelineFile(Path dataDir, PostgresUrl url) throws IOException {
     file = dataDir.resolve("TIMELINES");
     this.url = url;
-    if (url.hosts().size() > 1 && Files.exists(file) && !tryToLearn(Files.readString(file))) {
-      throw new IOException(
-          file + " is damaged. Make sure that no former primary is running, and delete it");
+    List<String> lines = Files.exists(file) ? Files.readAllLines(file) : List.of();
+    List<Seat> seats = new ArrayList<>();
+    List<String> former = new ArrayList<>();
+    for (String line : lines) {
+      Seat seat = Failovers.parse(line);
+      ServerRecord record = ServerRecord.parse(line);
+      Matcher host = EARLIER_HOST.matcher(line);
+      if (seat != null) {
+        seats.add(seat);
+      } else if (record != null) {
+        url.primaryChoice().onKeptRecord(record);
+      } else if (host.matches() && host.group(5) != null) {
+        former.add(host.group(1));
+      } else if (host.matches()) {
+        long adoption = host.group(4) == null ? 0 : Long.parseLong(host.group(4));
+        Reign reign =
+            new Reign(Long.parseLong(host.group(2)), Long.parseLong(host.group(3)), adoption);
+        seats.add(new Seat(host.group(1), Seat.NO_RUN, reign));
+      } else if (!EARLIER_STANDBY.matcher(line).matches()) {
+        throw new IOException(
+            file + " is damaged. Make sure that no former primary is running, and delete it");
+      }
     }
-  }
-
-  /** Takes in the {@link #text} of another home node, which may have seen more. */
-  public void learn(String text) {
-    if (url.hosts().size() > 1 && !tryToLearn(text)) {
-      LOG.debug("Cannot read another node's failovers: {}", text);
+    ServerRecord record = url.primaryChoice().record();
+    for (Seat seat : seats) {
+      if (record != null || url.listed(seat.host()).isPresent()) {
+        url.primaryChoice().learn(seat.after(former).with(record));
+      }
     }
-  }
-
-  /** False if the text is damaged. */
-  private boolean tryToLearn(String text) {
-    Map<Host, Past> pasts = new Failovers(url).parse(STANDBY.matcher(text).replaceAll(""));
-    if (pasts == null) {
-      return false;
-    }
-    Map<Host, Long> standbys = new HashMap<>();
-    for (MatchResult line : STANDBY.matcher(text).results().toList()) {
-      url.listed(line.group(1)).ifPresent(host -> standbys.put(host, Long.valueOf(line.group(2))));
-    }
-    url.primaryChoice().learnStandbys(standbys);
-    url.primaryChoice().learn(pasts);
-    return true;
   }
 
   /** Writes it now and at each change. The folder must be this process's by then. */
@@ -73,11 +79,11 @@ public final class TimelineFile {
     write();
   }
 
-  public String text() {
-    return url.primaryChoice().standbyAdoptions().entrySet().stream()
-        .map(each -> "%s standby %s\n".formatted(each.getKey(), each.getValue()))
-        .sorted()
-        .collect(Collectors.joining("", new Failovers(url).text(), ""));
+  private String text() {
+    ServerRecord record = url.primaryChoice().keptRecord();
+    Seat seat = url.primaryChoice().seat();
+    return (record == null ? "" : record.text() + "\n")
+        + (seat == null ? "" : seat.with(null).text() + "\n");
   }
 
   private synchronized void write() {

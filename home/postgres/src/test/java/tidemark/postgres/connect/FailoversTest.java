@@ -2,6 +2,7 @@ package tidemark.postgres.connect;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import tidemark.core.Reign;
 import tidemark.testkit.KnownBug;
 
 class FailoversTest {
@@ -9,7 +10,7 @@ class FailoversTest {
   @KnownBug(failsWith = "home believes it")
   void aFailoverThatACacheHasMadeUpIsIgnored() {
     Failovers known = new Failovers(PostgresUrl.parse("postgresql://app@a:1,b:1/shop", _ -> null));
-    known.add("a:1 7 1 b:1\nb:1 7 2\n");
+    known.add(new Seat("b:1", "b", new Reign(7, 2)).text());
     assertEquals("", known.text(), "home believes it");
   }
 }

@@ -10,7 +10,6 @@ import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Reign;
-import tidemark.postgres.connect.PrimaryChoice.Primary;
 
 class LinkTest {
   @Test
@@ -44,7 +43,6 @@ class LinkTest {
   private static void promote(PostgresUrl url, int host) {
     url.primaryChoice()
         .onPrimary(
-            url.hosts().get(host),
-            new Primary("run " + host, new Reign(1, host + 1), false, false, null, false));
+            url.hosts().get(host), new Primary("run " + host, new Reign(1, host + 1), false, null));
   }
 }

@@ -2,9 +2,7 @@ package tidemark.postgres.connect;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static tidemark.core.Scheduler.SECONDS;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,9 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.core.Reign;
 import tidemark.postgres.connect.PostgresUrl.Host;
-import tidemark.postgres.connect.PrimaryChoice.Primary;
 import tidemark.postgres.connect.PrimaryChoice.Role;
-import tidemark.testkit.KnownBug;
 
 /** Which host is used after what a watch has seen. Nothing is dialled. */
 class PrimaryChoiceTest {
@@ -29,52 +25,46 @@ class PrimaryChoiceTest {
 
   @TempDir Path folder;
   private PrimaryChoice choice;
-  private TimelineFile file;
+  private PostgresUrl url;
   private Failovers failovers;
 
   @BeforeEach
   void restart() throws IOException {
-    PostgresUrl url = PostgresUrl.parse("postgresql://app@a.invalid,b.invalid/shop", _ -> null);
-    file = new TimelineFile(folder, url);
-    file.keep();
+    url = PostgresUrl.parse("postgresql://app@a.invalid,b.invalid/shop", _ -> null);
+    new TimelineFile(folder, url).keep();
     failovers = new Failovers(url);
     choice = url.primaryChoice();
   }
 
   private void see(Host host, String server, long system, long timeline) {
-    choice.onPrimary(
-        host, new Primary(server, new Reign(system, timeline), false, false, null, false));
+    choice.onPrimary(host, new Primary(server, new Reign(system, timeline), false, null));
   }
 
   private void seeWithSlot(Host host, String server, long system, long timeline) {
-    choice.onPrimary(
-        host, new Primary(server, new Reign(system, timeline), true, false, null, false));
+    choice.onPrimary(host, new Primary(server, new Reign(system, timeline), true, null));
   }
 
   private void seeAdopted(Host host, String server, long timeline, long adoption) {
-    choice.onPrimary(
-        host, new Primary(server, new Reign(1, timeline, adoption), true, true, host, true));
+    Reign reign = new Reign(1, timeline, adoption);
+    choice.onPrimary(host, new Primary(server, reign, true, seat(host, server, reign)));
   }
 
   private void seeCopy(Host host, Host original, long timeline) {
-    choice.onPrimary(
-        host, new Primary("copy", new Reign(1, timeline), true, true, original, false));
+    Reign reign = new Reign(1, timeline);
+    choice.onPrimary(host, new Primary("copy", reign, true, seat(original, "original", reign)));
+  }
+
+  private static Seat seat(Host host, String server, Reign reign) {
+    return new Seat(host.toString(), server, reign);
+  }
+
+  private void assertNeitherIsUsed() {
+    assertFalse(choice.allows(A) || choice.allows(B));
+    assertTrue(choice.objection().contains("postgres adopt"), choice.objection());
   }
 
   private void assertUsed(Host host) {
     assertEquals(List.of(host), List.of(A, B).stream().filter(choice::allows).toList());
-  }
-
-  @Test
-  void aPrimaryWhoseDialHangsIsNotSaidToRun() {
-    Reign reign = new Reign(1, 1);
-    choice.onDialled(A, "a", reign, 0);
-    choice.onReached("a", 0);
-    choice.onSeat(A, Seat.NONE);
-    assertEquals(reign, choice.runningReign(2 * SECONDS));
-    assertNull(choice.runningReign(4 * SECONDS));
-    choice.onReached("a", 5 * SECONDS);
-    assertEquals(reign, choice.runningReign(5 * SECONDS));
   }
 
   @Test
@@ -101,9 +91,9 @@ class PrimaryChoiceTest {
     seeAdopted(B, "b", 1, 100);
     assertUsed(B);
     restart();
-    seeWithSlot(A, "a as it was", 1, 1);
+    seeWithSlot(A, "a-as-it-was", 1, 1);
     assertUsed(B);
-    seeAdopted(A, "a again", 1, 200);
+    seeAdopted(A, "a-again", 1, 200);
     assertUsed(A);
   }
 
@@ -115,7 +105,7 @@ class PrimaryChoiceTest {
       seeWithSlot(B, "b", 1, 1);
       restart();
     }
-    choice.demandLooks();
+    choice.serve(url);
     assertFalse(choice.allows(A));
     seeCopy(B, A, 2);
     assertUsed(A);
@@ -125,7 +115,7 @@ class PrimaryChoiceTest {
   void theVeryRunThatWasInUseIsFollowedToAnotherAddress() throws IOException {
     seeWithSlot(A, "a", 1, 1);
     restart();
-    choice.onPrimary(B, new Primary("a", new Reign(1, 1), true, true, A, true));
+    choice.onPrimary(B, new Primary("a", new Reign(1, 1), true, seat(A, "a", new Reign(1, 1))));
     assertTrue(choice.allows(B));
   }
 
@@ -148,7 +138,7 @@ class PrimaryChoiceTest {
     seeAdopted(A, "a", 1, 100);
     seeWithSlot(A, "a", 1, 1);
     assertUsed(A);
-    assertEquals(100, choice.adoptionAt(A));
+    assertEquals(100, choice.seat().reign().adoption());
   }
 
   @Test
@@ -158,14 +148,14 @@ class PrimaryChoiceTest {
     see(B, "b", 1, 2);
     see(A, "a", 1, 1);
     assertUsed(B);
-    assertEquals(100, choice.adoptionAt(B));
+    assertEquals(100, choice.seat().reign().adoption());
   }
 
   @ParameterizedTest
-  @CsvSource({"true, false, false", "false, true, false", "false, false, true"})
-  void butAPrimaryThatAnAdoptionHasSetAsideStaysSo(
-      boolean isKnown, boolean hasSeat, boolean isAdoptionShown) throws IOException {
-    Primary abandoned = new Primary("b", new Reign(1, 2), true, hasSeat, null, false);
+  @CsvSource({"false", "true"})
+  void butAPrimaryThatAnAdoptionHasSetAsideStaysSo(boolean isKnown) throws IOException {
+    Reign reign = new Reign(1, 2);
+    Primary abandoned = new Primary("b", reign, true, isKnown ? null : seat(B, "b", reign));
     if (isKnown) {
       choice.onPrimary(B, abandoned);
     }
@@ -173,48 +163,66 @@ class PrimaryChoiceTest {
     restart();
     choice.beginFirstLooks();
     choice.onPrimary(B, abandoned);
-    if (isAdoptionShown) {
-      seeAdopted(A, "a", 1, 100);
-    }
     choice.endFirstLooks();
+    assertUsed(A);
+    seeAdopted(A, "a", 1, 100);
     assertUsed(A);
   }
 
-  private void restartAndSeeBPromotedWithoutTheAdoption() throws IOException {
-    restart();
-    choice.beginFirstLooks();
-    seeAdopted(A, "a", 1, 100);
-    choice.onPrimary(B, new Primary("b", new Reign(1, 2), false, true, null, false));
-    choice.endFirstLooks();
+  private void seeBPromotedWithoutTheAdoption(boolean hasSeat) {
+    Seat inherited = hasSeat ? seat(A, "a", new Reign(1, 1)) : null;
+    choice.onPrimary(B, new Primary("b", new Reign(1, 2), false, inherited));
   }
 
-  @ParameterizedTest
-  @CsvSource({"false", "true"})
-  void aStandbyThatAnyNodeSawAfterAnAdoptionNeedNotReplayIt(boolean isAnotherNode)
-      throws IOException {
+  @Test
+  void aStandbyThatIsSeenToBePromotedAfterAnAdoptionNeedNotReplayIt() throws IOException {
     seeAdopted(A, "a", 1, 100);
     choice.onLook(B, Role.STANDBY);
-    if (isAnotherNode) {
-      String known = file.text();
-      Files.delete(folder.resolve("TIMELINES"));
-      restart();
-      file.learn(known);
-    }
-    restartAndSeeBPromotedWithoutTheAdoption();
+    seeBPromotedWithoutTheAdoption(true);
+    assertUsed(B);
+    restart();
+    seeAdopted(A, "a", 1, 100);
+    seeBPromotedWithoutTheAdoption(true);
     assertUsed(B);
 
     seeAdopted(A, "a", 1, 200);
-    restartAndSeeBPromotedWithoutTheAdoption();
     assertUsed(A);
   }
 
   /** It shows just what a primary does that the adoption was made to set aside. */
-  @KnownBug(failsWith = "the old primary is still used")
-  void norNeedOneThatNoNodeSawBetweenTheAdoptionAndItsPromotion() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void ifNoNodeSawThatPromotionNeitherIsUsedUntilTheNextAdoption(boolean hasSeat)
+      throws IOException {
     seeWithSlot(A, "a", 1, 1);
     choice.onLook(B, Role.STANDBY);
-    restartAndSeeBPromotedWithoutTheAdoption();
-    assertFalse(choice.allows(A), "the old primary is still used");
+    restart();
+    choice.beginFirstLooks();
+    seeAdopted(A, "a", 1, 100);
+    seeBPromotedWithoutTheAdoption(hasSeat);
+    choice.endFirstLooks();
+    assertNeitherIsUsed();
+    choice.onLook(B, null);
+    assertNeitherIsUsed();
+
+    seeAdopted(A, "a", 1, 200);
+    restart();
+    seeAdopted(A, "a", 1, 200);
+    seeBPromotedWithoutTheAdoption(hasSeat);
+    assertUsed(A);
+  }
+
+  @Test
+  void aFormerPrimaryDoesNotTakeOverFromOneThatIsRestoredToAnEarlierTimeline() {
+    see(B, "b", 1, 2);
+    Primary former = new Primary("b", new Reign(1, 2), true, choice.seat());
+    see(A, "a", 1, 3);
+    see(A, "restored", 1, 1);
+    choice.onLook(B, null);
+    choice.onPrimary(B, former);
+    assertNeitherIsUsed();
+    choice.onLook(B, Role.STANDBY);
+    assertUsed(A);
   }
 
   @Test
@@ -229,7 +237,7 @@ class PrimaryChoiceTest {
   @CsvSource({"1, 1, false", "1, 1, true", "9, 2, false"})
   void aCopyThatHasRunBesideThePrimaryNeverTakesOver(long system, long timeline, boolean hasSlot)
       throws IOException {
-    Primary copy = new Primary("b", new Reign(system, timeline), hasSlot, false, null, false);
+    Primary copy = new Primary("b", new Reign(system, timeline), hasSlot, null);
     seeWithSlot(A, "a", 1, 1);
     choice.onPrimary(B, copy);
     assertUsed(A);
@@ -351,7 +359,7 @@ class PrimaryChoiceTest {
     see(B, "b", 1, 1);
     assertUsed(A);
     see(B, "upgraded", 7, 1);
-    assertTrue(choice.allows(B));
+    assertUsed(A);
   }
 
   @ParameterizedTest
@@ -359,14 +367,14 @@ class PrimaryChoiceTest {
   void aHomeNodeThatMissedAFailoverLearnsOfItFromAnother(boolean isReplacement, long timeline)
       throws IOException {
     see(A, "a", 1, 1);
-    String stale = file.text();
+    String stale = failovers.text();
     see(B, "b", 1, 2);
-    String known = file.text();
+    String known = failovers.text();
     Files.writeString(folder.resolve("TIMELINES"), isReplacement ? "" : stale);
     restart();
     see(A, "a", 1, timeline);
-    file.learn(known);
-    file.learn(stale);
+    failovers.add(known);
+    failovers.add(stale);
     see(A, "a", 1, timeline);
     restart();
     assertUsed(B);
@@ -379,14 +387,14 @@ class PrimaryChoiceTest {
     see(A, "a", 1, oldTimeline + 1);
     choice.onLook(B, Role.STANDBY);
     see(A, "upgraded", 7, 1);
-    String stale = file.text();
+    String stale = failovers.text();
     see(B, "promoted", 7, 2);
-    String known = file.text();
+    String known = failovers.text();
     Files.writeString(folder.resolve("TIMELINES"), stale);
     restart();
     see(A, "upgraded", 7, 1);
-    file.learn(known);
-    file.learn(stale);
+    failovers.add(known);
+    failovers.add(stale);
     see(A, "upgraded", 7, 1);
     assertUsed(B);
   }
@@ -397,10 +405,10 @@ class PrimaryChoiceTest {
       see(B, "b", 1, 1);
     }
     see(A, "a", 1, 2);
-    String stale = file.text();
+    String stale = failovers.text();
     see(B, "promoted", 1, 3);
     see(B, "upgraded", 7, 1);
-    String known = file.text();
+    String known = failovers.text();
     Files.writeString(folder.resolve("TIMELINES"), stale);
     restart();
     return known;
@@ -410,143 +418,119 @@ class PrimaryChoiceTest {
   @CsvSource({"false", "true"})
   void oneThatMissedTheSuccessorsUpgradeTooLearnsFromACache(boolean knewB) throws IOException {
     String known = missAFailoverAndAnUpgrade(knewB);
-    String stale = file.text();
-    seeWithSlot(A, "a again", 1, 2);
+    String stale = failovers.text();
+    seeWithSlot(A, "a-again", 1, 2);
     failovers.add(known);
     failovers.add(stale);
-    file.learn(stale);
-    seeWithSlot(A, "a again", 1, 2);
+    failovers.add(stale);
+    seeWithSlot(A, "a-again", 1, 2);
     assertUsed(B);
   }
 
+  private static Primary upgraded(String known, String server) {
+    return new Primary(server, new Reign(7, 1), true, Failovers.parse(known));
+  }
+
+  private static Primary former(String server) {
+    return new Primary(server, new Reign(1, 2), true, seat(A, "a-again", new Reign(1, 2)));
+  }
+
   @ParameterizedTest
-  @CsvSource({"false, false", "false, true", "true, true"})
-  void untilThenItUsesNeitherIfItSeesThatHomeHasUsedBoth(boolean knewB, boolean isUsedRun)
-      throws IOException {
+  @CsvSource({"false, upgraded", "false, restarted", "true, upgraded"})
+  void orFromTheSuccessorItself(boolean knewB, String server) throws IOException {
     String known = missAFailoverAndAnUpgrade(knewB);
-    Primary upgraded = new Primary("upgraded", new Reign(7, 1), true, true, B, isUsedRun);
     choice.beginFirstLooks();
-    seeWithSlot(A, "a again", 1, 2);
-    choice.onPrimary(B, upgraded);
+    choice.onPrimary(A, former("a-again"));
+    choice.onPrimary(B, upgraded(known, server));
     choice.endFirstLooks();
-    for (int looks = 0; looks < 2; looks++) {
-      assertFalse(choice.allows(A) || choice.allows(B));
-      seeWithSlot(A, "a again", 1, 2);
-      choice.onPrimary(B, upgraded);
-    }
-    assertTrue(choice.objection().contains("postgres adopt"), choice.objection());
-    file.learn(known);
     assertUsed(B);
   }
 
   @Test
   void itLearnsThatEvenIfItHasUsedTheFormerPrimaryMeanwhile() throws IOException {
     String known = missAFailoverAndAnUpgrade(false);
-    Primary former = new Primary("a again", new Reign(1, 2), true, true, A, true);
-    choice.onPrimary(A, former);
-    choice.onPrimary(B, new Primary("upgraded", new Reign(7, 1), true, true, B, false));
-    choice.onPrimary(A, former);
-    assertFalse(choice.allows(A) || choice.allows(B), "it has chosen with no word");
-    failovers.add(known);
-    assertFalse(choice.allows(A), "the old primary is still used");
+    choice.onPrimary(A, former("a-again"));
+    choice.onPrimary(B, upgraded(known, "restarted"));
+    choice.onPrimary(A, former("a-again"));
     assertUsed(B);
   }
 
   /** Gives what a node knows that has seen the successor before it had a seat. */
-  private String setTheSuccessorAside(Reign successor) throws IOException {
-    Primary former = new Primary("a again", new Reign(1, 2), true, true, A, true);
-    choice.onPrimary(A, former);
-    choice.onPrimary(B, new Primary("b", successor, false, false, null, false));
-    choice.onPrimary(A, former);
+  private String setTheSuccessorAside() throws IOException {
+    choice.onPrimary(A, former("a-again"));
+    see(B, "b", 7, 1);
     restart();
-    choice.onPrimary(A, former);
+    choice.onPrimary(A, former("a-again"));
     assertUsed(A);
-    return file.text();
+    return failovers.text();
   }
 
   @ParameterizedTest
   @CsvSource({"false", "true"})
   void orHasSetTheSuccessorAside(boolean knewB) throws IOException {
     String known = missAFailoverAndAnUpgrade(knewB);
-    String mistaken = setTheSuccessorAside(new Reign(7, 1));
+    String mistaken = setTheSuccessorAside();
     failovers.add(known);
     assertUsed(B);
     failovers.add(mistaken);
-    file.learn(mistaken);
     restart();
     assertUsed(B);
   }
 
   @Test
-  void itLearnsThatFromANodeThatHasOnlySetTheFormerPrimaryAside() throws IOException {
-    missAFailoverAndAnUpgrade(false);
-    String stale = file.text();
-    Files.delete(folder.resolve("TIMELINES"));
-    restart();
-    Primary former = new Primary("a again", new Reign(1, 2), true, true, A, false);
-    Primary upgraded = new Primary("b", new Reign(7, 1), true, true, B, true);
-    choice.onPrimary(B, upgraded);
-    choice.onPrimary(A, former);
-    choice.onPrimary(B, upgraded);
-    String ofNewDisk = file.text();
-
-    Files.writeString(folder.resolve("TIMELINES"), stale);
-    restart();
-    choice.onPrimary(A, former);
-    failovers.add(ofNewDisk);
-    choice.onPrimary(B, upgraded);
-    choice.onPrimary(A, former);
-    assertUsed(B);
-  }
-
-  @Test
-  void itUsesNeitherOnceHomeHasUsedTheOneThatItSetAside() throws IOException {
-    missAFailoverAndAnUpgrade(false);
-    setTheSuccessorAside(new Reign(7, 1));
-    choice.onPrimary(B, new Primary("b", new Reign(7, 1), true, true, B, true));
-    assertFalse(choice.allows(A) || choice.allows(B));
-  }
-
-  @Test
-  void itsMistakeMovesNoNodeThatHasKnownOnlyTheSuccessor() throws IOException {
+  void aNodeThatHasKnownOnlyTheSuccessorCorrectsThatMistakeAndIsNotMovedByIt() throws IOException {
     String known = missAFailoverAndAnUpgrade(false);
-    String mistaken = setTheSuccessorAside(new Reign(7, 1));
+    String mistaken = setTheSuccessorAside();
     Files.delete(folder.resolve("TIMELINES"));
     restart();
-    Primary upgraded = new Primary("b", new Reign(7, 1), true, true, B, true);
-    choice.onPrimary(B, upgraded);
-    choice.onPrimary(A, new Primary("a again", new Reign(1, 2), true, true, A, false));
-    choice.onPrimary(B, upgraded);
-    choice.trustOwnLooks();
+    choice.onPrimary(B, upgraded(known, "upgraded"));
+    choice.onPrimary(A, former("a-again"));
     failovers.add(mistaken);
-    file.learn(mistaken);
-    choice.onPrimary(B, new Primary("b again", new Reign(7, 1), true, true, B, false));
+    choice.onPrimary(B, upgraded(known, "restarted"));
+    choice.onPrimary(A, former("a-once-more"));
     assertUsed(B);
 
-    choice.onPrimary(A, new Primary("a again", new Reign(1, 2), true, true, A, true));
-    file.learn(known);
+    String ofNewDisk = failovers.text();
+    Files.writeString(folder.resolve("TIMELINES"), mistaken);
+    restart();
+    choice.onPrimary(A, former("a-again"));
+    failovers.add(ofNewDisk);
     assertUsed(B);
   }
 
   @Test
   void anUnknownFormerPrimaryThatRestartsCastsNoDoubtOnTheRunInUse() {
-    choice.onPrimary(B, new Primary("upgraded", new Reign(7, 1), true, true, B, true));
-    choice.onPrimary(A, new Primary("a again", new Reign(1, 1), true, true, A, false));
+    choice.onPrimary(B, new Primary("b", new Reign(7, 1), true, seat(B, "b", new Reign(7, 1))));
+    choice.onPrimary(A, former("a-once-more"));
     assertUsed(B);
+  }
+
+  @Test
+  void theFolderOfAnEarlierReleaseStillSaysWhichHostWasReplaced() throws IOException {
+    Files.writeString(
+        folder.resolve("TIMELINES"),
+        "%s 1 2@100 %s\n%s 1 2@100\n%s standby 100\n".formatted(A, B, B, A));
+    for (int starts = 0; starts < 2; starts++) {
+      restart();
+      seeAdopted(A, "a", 2, 100);
+      assertUsed(B);
+      choice.onRefused(A, "no entry");
+      assertUsed(B);
+    }
   }
 
   @Test
   void aRunningHomeNodeLearnsOfASuccessorOnTheSameTimeline() throws IOException {
     see(A, "a", 1, 2);
-    String stale = file.text();
+    String stale = failovers.text();
     choice.onLook(B, Role.STANDBY);
     see(B, "b", 1, 2);
-    String known = file.text();
+    String known = failovers.text();
     Files.writeString(folder.resolve("TIMELINES"), stale);
     restart();
     see(A, "a", 1, 2);
-    file.learn(known);
-    file.learn(stale);
+    failovers.add(known);
+    failovers.add(stale);
     see(A, "a", 1, 2);
     assertUsed(B);
   }
@@ -555,11 +539,10 @@ class PrimaryChoiceTest {
   void aHomeNodeThatMissedTheWayBackBringsNoOldFailoverWithIt() throws IOException {
     see(A, "a", 1, 1);
     see(B, "b", 1, 2);
-    String undone = file.text();
+    String undone = failovers.text();
     seeAdopted(A, "a", 1, 100);
     choice.onLook(B, Role.STANDBY);
-    choice.trustOwnLooks();
-    file.learn(undone);
+    failovers.add(undone);
     assertTrue(choice.allows(A), "the undone promotion counts again");
 
     Files.writeString(folder.resolve("TIMELINES"), undone);
@@ -597,10 +580,10 @@ class PrimaryChoiceTest {
     assertTrue(choice.allows(A));
     see(B, "c", 1, 3);
     restart();
-    seeWithSlot(A, "c again", 1, 3);
+    seeWithSlot(A, "c-again", 1, 3);
     assertFalse(choice.allows(A), "it could be a copy");
-    seeWithSlot(B, "c again", 1, 3);
-    seeWithSlot(A, "c again", 1, 3);
+    seeWithSlot(B, "c-again", 1, 3);
+    seeWithSlot(A, "c-again", 1, 3);
     assertTrue(choice.allows(A));
   }
 
@@ -677,9 +660,9 @@ class PrimaryChoiceTest {
 
   private boolean dial(String server, Reign reign) {
     Object connection = new Object();
-    choice.enter(connection, A, () -> ended.add(server));
-    choice.onDialled(A, server, reign, 0);
-    return choice.identify(connection, server, 0);
+    choice.connections.enter(connection, A, () -> ended.add(server));
+    choice.connections.onDialled(A, server, reign, 0);
+    return choice.connections.identify(connection, server, 0);
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidemark.core.Reign;
 
 class TimelineFileTest {
   @Test
@@ -14,12 +15,13 @@ class TimelineFileTest {
     TimelineFile file = new TimelineFile(folder, url);
     file.keep();
     Path obstacle = Files.createDirectory(folder.resolve("TIMELINES.new"));
-    file.learn("b.invalid:5432 1 2\n");
+    String seat = new Seat("b.invalid:5432", "b", new Reign(1, 2)).text();
+    new Failovers(url).add(seat);
     Files.delete(obstacle);
     Path saved = folder.resolve("TIMELINES");
     for (int i = 0; i < 300 && !Files.exists(saved); i++) {
       Thread.sleep(100);
     }
-    assertEquals("b.invalid:5432 1 2\n", Files.readString(saved));
+    assertEquals(seat + "\n", Files.readString(saved));
   }
 }

@@ -1,6 +1,5 @@
 package tidemark.store.election;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -90,12 +89,9 @@ public final class Election implements ReplicatedLog {
   private volatile Need need = Need.SOME;
 
   private boolean hasLeft;
+  private boolean hasTakenPart;
 
-  /** Those that have joined come first, since a starting node goes by the first word. */
   private volatile List<Message.Standing> others = List.of();
-
-  /** It belongs to the thread that confers. */
-  private boolean hasJoined;
 
   /** Call it on the scheduler's thread, to which the network belongs. */
   public Election(
@@ -147,15 +143,7 @@ public final class Election implements ReplicatedLog {
    * disk, so one other thread calls it, several times a second.
    */
   public void confer(RemoteUpstream upstream) {
-    boolean hadLeader = replica.leader() != null;
-    for (Message.Standing other : others) {
-      if (!hasJoined) {
-        upstream.learn(other.source().failovers());
-      } else if (other.stage().hasLeader()) {
-        upstream.learnMore(other.source().failovers());
-      }
-    }
-    hasJoined |= hadLeader;
+    others.forEach(other -> upstream.learn(other.source().failovers()));
     source = Source.of(upstream);
   }
 
@@ -183,7 +171,10 @@ public final class Election implements ReplicatedLog {
     return need;
   }
 
-  /** Whether the others were given another PostgreSQL, so that nothing may be run on its own. */
+  /**
+   * Whether this newcomer's PostgreSQL is not that of the others, so that nothing may be run there.
+   * The record cannot show that if one name leads to two servers.
+   */
   public boolean isTurnedAway() {
     return isTurnedAway;
   }
@@ -248,12 +239,9 @@ public final class Election implements ReplicatedLog {
     if (hasLeft) {
       return;
     }
-    others =
-        peers.inTouch().values().stream()
-            .sorted(Comparator.comparing(other -> !other.stage().hasLeader()))
-            .toList();
-    peers.weighStrangers(standing());
-    isTurnedAway = peers.isTurnedAway();
+    others = List.copyOf(peers.inTouch().values());
+    hasTakenPart |= stage().hasLeader();
+    isTurnedAway = !hasTakenPart && !peers.strangers().isEmpty() && !peers.hasMajority();
     if (role instanceof Lead lead) {
       String why =
           log.state() == OwnLog.State.OPEN ? lead.review(standing()) : "its copy is closed";
@@ -341,6 +329,9 @@ public final class Election implements ReplicatedLog {
     String holder = network.nameHolder();
     if (holder != null) {
       return "The home node at %s has its name. Stop one of the two".formatted(holder);
+    }
+    if (!source.refusal().isEmpty()) {
+      return source.refusal();
     }
     return members.isShutOut()
         ? "The other home nodes' db settings leave it out. Add it to one of them, and reload that"

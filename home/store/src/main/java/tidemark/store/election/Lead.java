@@ -147,9 +147,6 @@ final class Lead implements Role {
     if (isDoubtOver || !isInDoubt()) {
       late(RECEIPT_TICKS).forEach(name -> leaveBehind(name, "it does not keep up"));
     }
-    if (peers.isMajority(peers.strangers().size())) {
-      return "the others were given another database";
-    }
     if (own.isFit()
         || peers.inTouch().values().stream().noneMatch(other -> canRelieve(other, own))) {
       fitTick = peers.tick();

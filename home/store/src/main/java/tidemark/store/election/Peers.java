@@ -49,10 +49,6 @@ final class Peers {
   private final Map<String, Contact> contacts = new TreeMap<>();
 
   private long tick;
-  private boolean hasTakenPart;
-
-  /** Those that overruled this node. Their silence does not put it in the right. */
-  private Map<String, Message.Standing> overrulers = Map.of();
 
   Peers(Scheduler scheduler, Network network, Members members) {
     this.scheduler = scheduler;
@@ -118,38 +114,13 @@ final class Peers {
     return where(contact -> tick - contact.answeredTick <= SILENT_TICKS);
   }
 
-  /** Those that were given another database, or none. */
+  /** Those that would mirror another database, or none, and that the record does not rule out. */
   Map<String, Message.Standing> strangers() {
-    Map<String, Message.Standing> found = new TreeMap<>(overrulers);
-    found.putAll(heardStrangers());
-    return found;
-  }
-
-  private Map<String, Message.Standing> heardStrangers() {
-    return where(contact -> isHeard(contact) && !contact.hasSameSource);
-  }
-
-  /**
-   * Notes those that already mirror something else. One of them overrules a node that has yet to
-   * take part, and a majority overrules any, until a node that agrees with it is in touch.
-   */
-  void weighStrangers(Message.Standing own) {
-    hasTakenPart |= own.stage().hasLeader();
-    Map<String, Message.Standing> rivals = heardStrangers();
-    rivals
-        .values()
-        .removeIf(other -> !other.stage().hasLeader() || !other.source().isSurelyNot(own.source()));
-    if (!inTouch().isEmpty()) {
-      overrulers = Map.of();
-    } else if (hasTakenPart ? isMajority(rivals.size()) : !rivals.isEmpty()) {
-      overrulers = rivals;
-    }
-  }
-
-  /** Whether this may be the node with the wrong PostgreSQL. The others take it for a stranger. */
-  boolean isTurnedAway() {
-    return !overrulers.isEmpty()
-        || (!hasTakenPart && !heardStrangers().isEmpty() && !hasMajority());
+    return where(
+        contact ->
+            isHeard(contact)
+                && !contact.hasSameSource
+                && contact.standing.source().refusal().isEmpty());
   }
 
   /** It errs towards no, since it goes by the clock. */

@@ -12,15 +12,21 @@ import tidemark.store.intake.RemoteUpstream;
  *
  * @param hosts those of the PostgreSQL that it mirrors; none for the built-in database
  * @param server what they lead to; empty unless it could be reached
+ * @param refusal see {@link RemoteUpstream#refusal}
  */
-record Source(String database, List<String> hosts, String server, String failovers) {
-  static final Source BUILT_IN = new Source("", List.of(), "", "");
+record Source(
+    String database, List<String> hosts, String server, String failovers, String refusal) {
+  static final Source BUILT_IN = new Source("", List.of(), "", "", "");
 
   static Source of(@Nullable RemoteUpstream upstream) {
     return upstream == null
         ? BUILT_IN
         : new Source(
-            upstream.database(), upstream.hosts(), upstream.server(), upstream.failovers());
+            upstream.database(),
+            upstream.hosts(),
+            upstream.server(),
+            upstream.failovers(),
+            upstream.refusal());
   }
 
   /**
@@ -35,15 +41,6 @@ record Source(String database, List<String> hosts, String server, String failove
     return isSameServer && database.equals(other.database);
   }
 
-  /** Whether the two were given different things, and no failover or outage can be the cause. */
-  boolean isSurelyNot(Source other) {
-    return !database.equals(other.database)
-        || (Collections.disjoint(hosts, other.hosts)
-            && !server.isEmpty()
-            && !other.server.isEmpty()
-            && !server.equals(other.server));
-  }
-
   String describe() {
     String which = server.isEmpty() ? "" : " (the server that started at " + server + ")";
     return hosts.isEmpty() ? "no PostgreSQL" : String.join(",", hosts) + "/" + database + which;
@@ -53,10 +50,12 @@ record Source(String database, List<String> hosts, String server, String failove
     out.string(database)
         .list(hosts, (host, to) -> to.string(host))
         .string(server)
-        .string(failovers);
+        .string(failovers)
+        .string(refusal);
   }
 
   static Source readFrom(ByteReader in) {
-    return new Source(in.string(), in.list(ByteReader::string), in.string(), in.string());
+    return new Source(
+        in.string(), in.list(ByteReader::string), in.string(), in.string(), in.string());
   }
 }

@@ -31,7 +31,7 @@ import tidemark.store.rocks.OwnerOnly;
  * PASS                            left by the last orderly stop
  * ROSTER                          the nodes that have reported, for the status page; may be absent
  * SEEN                            how far the other replicas have been seen to get; may be absent
- * TIMELINES                       the timeline at which each of PostgreSQL's hosts was last a primary
+ * TIMELINES                       the record of PostgreSQL's servers, and which of them is the primary
  * entries/                        a mirror's log, which takes the place of raft/
  * restored/                       a seed, which takes the place of all data at the next start
  * state/                          RocksDB

@@ -36,9 +36,11 @@ public interface RemoteUpstream extends Upstream {
     return "";
   }
 
-  /** Takes in another replica's {@link #failovers}, before this one takes part. */
+  /** Takes in another replica's {@link #failovers}. */
   default void learn(String failovers) {}
 
-  /** The same once it takes part, when only what is news to it counts. */
-  default void learnMore(String failovers) {}
+  /** Why the server that this replica was given is not the cluster's; empty unless that is so. */
+  default String refusal() {
+    return "";
+  }
 }

@@ -11,6 +11,7 @@ import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.net.KnownServers;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.passthrough.tunnel.Bearings;
@@ -68,6 +69,14 @@ public final class Uplink {
     tunnel = new SiteEnd(scheduler, network, replicas, leader, random, this::onReachable);
     admissions = new Admissions(this);
     scheduler.repeat(TICK_NANOS, this::tick);
+  }
+
+  /**
+   * See {@link SiteEnd#keepTo}. Call it on the scheduler's thread, before that does anything else.
+   */
+  public Uplink keepingTo(KnownServers servers) {
+    tunnel.keepTo(servers);
+    return this;
   }
 
   /** Home has given a session this token. */

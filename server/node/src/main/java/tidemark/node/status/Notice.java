@@ -32,8 +32,17 @@ public record Notice(Kind kind, String detail) {
         "%s runs as a primary, but is not used by %s.",
         "No client of Tidemark sees what is written there. Unless it is the right one, stop it or make it a standby."),
     HOME_UNUSED(
-        "Caches use another home, whose primary is on timeline %s, and not that of %s.",
-        "They move here once the standby here is promoted and adopted.");
+        "Caches use %s, and not that of %s.",
+        "They move here once the standby here is promoted and adopted."),
+    HOMES_TIED(
+        "Caches use %s, since a standby has been promoted, as they have told %s.",
+        "Run `tidemark postgres adopt` with the URL of the home to use."),
+    STRANGER(
+        "The PostgreSQL of %s is another cluster's, so nothing is sent there by %s.",
+        "Correct that node's postgres, and delete TIMELINES in its data-dir. If it is right, delete SERVERS in the caches' and restart them."),
+    UNLISTED_HOST(
+        "The cluster's record of its servers lacks %s, which is in the URL of %s.",
+        "Home would not follow a failover to it, and needs an adoption if the primary restarts there. Run `tidemark postgres adopt` with home's whole URL.");
 
     private final String text;
     private final String advice;

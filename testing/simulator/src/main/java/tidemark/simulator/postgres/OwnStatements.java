@@ -268,8 +268,9 @@ final class OwnStatements {
               && leaf.rows().stream().anyMatch(row -> Pages.holds(oldRow.group(2), row)));
     } else if (sql.matches("SELECT [\\w.( ]*pg_postmaster_start_time[^ ]*( 'hex'.)?")) {
       return one(server.run());
-    } else if (sql.startsWith("SELECT (SELECT obj_description")) {
-      return one("");
+    } else if (sql.startsWith("SELECT (SELECT obj_description")
+        || sql.startsWith("SELECT (SELECT CASE WHEN pubname")) {
+      return one(server.seat);
     } else if (sql.startsWith("SELECT has_function_privilege")
         || sql.startsWith("SELECT EXISTS (SELECT obj_description")) {
       return one(false);

@@ -215,6 +215,14 @@ public final class Postgres {
     }
   }
 
+  /** Does to the primary what {@code postgres adopt} would. */
+  public void adopt() {
+    Server primary = primary();
+    primary.seat =
+        "Used at %s on timeline %d in run %s after adoption 1"
+            .formatted(hosts().get(primaryHost), primary.timeline, primary.run());
+  }
+
   /** The host that is not the primary becomes its standby. */
   public void rebuildStandby() {
     int host = 1 - primaryHost;

@@ -80,6 +80,9 @@ final class Server {
   /** 0 until a standby is promoted. */
   long timeline;
 
+  /** The comment on the publication, which only an adoption writes here. */
+  String seat = "";
+
   int visibleCount;
 
   final Map<String, Slot> slots = new TreeMap<>();

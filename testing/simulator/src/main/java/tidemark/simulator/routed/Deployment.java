@@ -37,6 +37,7 @@ import tidemark.home.HomeServer;
 import tidemark.net.HomeChoice;
 import tidemark.net.HomeNodes;
 import tidemark.net.HomeStanding;
+import tidemark.net.KnownServers;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.node.MirrorTimeline;
@@ -182,7 +183,7 @@ final class Deployment {
 
   private void startReplica(SimNode node, Mirrors mirrors) {
     PrimaryChoice choice = new PrimaryChoice();
-    var _ = new HomeStanding(node, node, () -> choice.runningReign(node.nowNanos()));
+    var _ = new HomeStanding(node, node, choice::standing, choice::onKeptRecord);
     BooleanSupplier hasRoom = () -> mirrors.hasRoom(node);
     PostgresUrl url = url(node, choice, () -> true);
     Consumer<Accord> serve =
@@ -272,7 +273,8 @@ final class Deployment {
     HomeChoice choice =
         new HomeChoice(
             new HomeNodes(node.self(), replicas, HomeNodes.Admission.LISTED, 0),
-            new HomeNodes(node.self(), secondHome, HomeNodes.Admission.LISTED, 0));
+            new HomeNodes(node.self(), secondHome, HomeNodes.Admission.LISTED, 0),
+            KnownServers.ofCache(null));
     choice.recall(memories.get(node.self()), memory -> memories.put(node.self(), memory));
     choice.start(node, node);
     return startCache(node, new ChosenNetwork(node, choice), choice);

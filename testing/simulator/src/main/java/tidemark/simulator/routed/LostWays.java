@@ -121,6 +121,8 @@ public final class LostWays {
         /* promotes= */ true, random.nextInt(3) * random.nextInt(20), /* keepsSlot= */ false);
     // The model makes a promoted server a new run, which older connections would not show.
     run.postgres.breakConnections(/* oneIn= */ 1);
+    pause(3 * SECONDS);
+    run.postgres.adopt();
     requireWritesWithin(MOVE_NANOS);
 
     deployment.replicas.forEach(deployment::start);

@@ -19,6 +19,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
@@ -72,8 +73,10 @@ final class Machines implements AutoCloseable {
     return new Session(DriverManager.getConnection(url, "tidemark", ""));
   }
 
-  static String url(Postgres server) {
-    return "postgresql://tidemark@127.0.0.1:" + server.port() + "/postgres";
+  static String url(Postgres... servers) {
+    return Stream.of(servers)
+        .map(server -> "127.0.0.1:" + server.port())
+        .collect(Collectors.joining(",", "postgresql://tidemark@", "/postgres"));
   }
 
   String address(int machine) {
@@ -90,11 +93,16 @@ final class Machines implements AutoCloseable {
 
   void startHome(int machine, String name, Postgres server, String db, String... more)
       throws IOException {
+    startHome(machine, name, url(server), db, more);
+  }
+
+  void startHome(int machine, String name, String url, String db, String... more)
+      throws IOException {
     start(
         "db",
         machine,
         name,
-        "postgres = " + url(server),
+        "postgres = " + url,
         "db = " + db,
         disk(machine),
         String.join("\n", more));

@@ -30,8 +30,7 @@ class SecondHomeTest {
   private static final int CACHE = 3;
 
   @Test
-  void cachesMoveToThePromotedStandbyAndGoBackOnlyForAnAdoption(@TempDir Path dir)
-      throws Exception {
+  void cachesMoveToTheSecondHomeAndBackOnlyForAnAdoption(@TempDir Path dir) throws Exception {
     try (Postgres primary = Postgres.startLogical(Postgres.versions().getLast());
         Machines machines = new Machines(dir, "db-1", "db-4", "eu-1")) {
       Machines.prepare(primary);
@@ -61,10 +60,12 @@ class SecondHomeTest {
           standby.resume();
 
           standby.promote();
+          machines.await(SECOND, "/v1/cluster", "Caches use neither home");
+          assertThrows(SQLException.class, () -> write(machines, 4));
+          adopt(standby);
           Eventually.expect("the same session to move", () -> app.read(READ).equals("2"));
           assertTrue(app.write("UPDATE t SET n = 4") > lostToken);
           assertEquals("4", app.read(READ));
-          adopt(standby);
           awaitLocal(app, "4");
           assertEquals("4", stored(standby));
         }
@@ -75,7 +76,7 @@ class SecondHomeTest {
         primary.resume();
         machines.startHome(FIRST, "db-1", primary, first);
         machines.startCache(CACHE, "eu-1", cache);
-        machines.awaitReady(FIRST);
+        machines.await(FIRST, "/readyz", "record lists only 127.0.0.1:" + standby.port());
         machines.await(CACHE, "/v1/cluster", "The home of db-1 has a primary that is not used");
         assertThrows(SQLException.class, () -> write(machines, 5));
         machines.startHome(SECOND, "db-4", standby, second);

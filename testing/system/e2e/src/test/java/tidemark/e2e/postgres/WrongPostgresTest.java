@@ -6,11 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
+import tidemark.harness.Programs;
 import tidemark.harness.Session;
-import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** A home node's file names another server, which has the same database and roles. */
@@ -18,6 +19,7 @@ class WrongPostgresTest {
   private static final int RIGHT = 1;
   private static final int WRONG = 2;
   private static final int CACHE = 3;
+  private static final int SPARE = 4;
   private static final int WRITES = 12;
 
   @Test
@@ -27,7 +29,7 @@ class WrongPostgresTest {
         Postgres staging = Postgres.startLogical(Postgres.versions().getLast());
         Machines machines = new Machines(dir, "db-1", "db-2", "eu-1")) {
       String both = startAll(machines, real, staging);
-      machines.await(WRONG, "/readyz", ") to mirror, but db-1 is given");
+      awaitRefusal(machines, WRONG);
 
       for (int n = 2; n < WRITES; n++) {
         int value = n;
@@ -47,36 +49,147 @@ class WrongPostgresTest {
     }
   }
 
-  @KnownBug(failsWith = "a write went to the wrong server")
-  void norDoesOneThatStartsWhileTheOthersAreDown(@TempDir Path root) throws Exception {
+  @Test
+  void norDoesOneThatStartsWhileTheOthersAreDownThoughTheCacheHasRestarted(@TempDir Path dir)
+      throws Exception {
     try (Postgres real = Postgres.startLogical(Postgres.versions().getLast());
         Postgres staging = Postgres.startLogical(Postgres.versions().getLast());
-        Machines machines =
-            new Machines(Files.createTempDirectory(root, "run"), "db-1", "db-2", "eu-1")) {
-      String both = startAll(machines, real, staging);
+        Machines machines = new Machines(dir, "db-1", "db-2", "eu-1")) {
+      Machines.prepare(staging);
+      String both = startRight(machines, real);
+      awaitRecord(dir.resolve("data-" + CACHE + "/SERVERS"));
       machines.kill(RIGHT);
-      machines.kill(WRONG);
+      machines.kill(CACHE);
       machines.startHome(WRONG, "db-2", staging, both);
-      Eventually.expect(
-          "a write, or the node to be turned away",
-          () ->
-              machines.get(WRONG, "/readyz").contains("the same --postgres")
-                  || write(machines, CACHE, 2));
+      machines.awaitReady(WRONG);
+      machines.startCache(CACHE, "eu-1", "db = " + both, machines.disk(CACHE));
+      awaitRefusal(machines, WRONG);
+      assertThrows(SQLException.class, () -> write(machines, CACHE, 2));
       assertEquals("1", stored(staging), "a write went to the wrong server");
+
+      machines.kill(WRONG);
+      machines.startHome(WRONG, "db-2", real, both);
+      Eventually.expect("a write through the mended node", () -> write(machines, CACHE, 3));
+      assertEquals("3", stored(real));
     }
+  }
+
+  @Test
+  void aCacheUsesNoNodeThatHasBroughtAnotherClustersFolder(@TempDir Path dir) throws Exception {
+    try (Postgres real = Postgres.startLogical(Postgres.versions().getLast());
+        Postgres staging = Postgres.startLogical(Postgres.versions().getLast());
+        Machines machines = new Machines(dir, "db-1", "db-2", "eu-1", "eu-2")) {
+      Machines.prepare(staging);
+      String alone = "db-2=" + machines.address(WRONG);
+      machines.startHome(WRONG, "db-2", staging, alone);
+      machines.startCache(SPARE, "eu-2", "db = " + alone);
+      awaitRecord(dir.resolve("data-" + WRONG + "/TIMELINES"));
+      machines.kill(SPARE);
+      machines.kill(WRONG);
+      try (Session direct = Machines.direct(staging)) {
+        direct.read("UPDATE t SET n = 7 RETURNING n");
+      }
+
+      String both = startRight(machines, real);
+      awaitRecord(dir.resolve("data-" + CACHE + "/SERVERS"));
+      machines.kill(RIGHT);
+      machines.startHome(WRONG, "db-2", staging, both);
+      machines.awaitReady(WRONG);
+      machines.await(CACHE, "/v1/cluster", "The PostgreSQL of db-2 is another cluster's");
+      assertThrows(SQLException.class, () -> write(machines, CACHE, 2));
+      assertThrows(SQLException.class, () -> read(machines, CACHE));
+      assertEquals("7", stored(staging));
+    }
+  }
+
+  @Test
+  void twoNodesWhoseUrlSharesAHostAndNamesAPromotedCopyOutvoteNobody(@TempDir Path dir)
+      throws Exception {
+    try (Postgres real = Postgres.startLogical(Postgres.versions().getLast());
+        Machines machines = new Machines(dir, "db-1", "db-2", "db-3", "eu-1")) {
+      Machines.prepare(real);
+      try (Postgres standby = real.startStandby()) {
+        String all =
+            "db-1=%s, db-2=%s, db-3=%s"
+                .formatted(
+                    machines.address(RIGHT), machines.address(WRONG), machines.address(SPARE));
+        machines.startHome(RIGHT, "db-1", Machines.url(real, standby), all);
+        machines.startCache(CACHE, "eu-1", "db = " + all, machines.disk(CACHE));
+        awaitRecord(dir.resolve("data-" + CACHE + "/SERVERS"));
+        try (Postgres staging = real.startStandby()) {
+          staging.promote();
+          machines.startHome(WRONG, "db-2", Machines.url(standby, staging), all);
+          machines.startHome(SPARE, "db-3", Machines.url(standby, staging), all);
+          awaitRefusal(machines, WRONG);
+          awaitRefusal(machines, SPARE);
+          real.stop();
+          assertThrows(SQLException.class, () -> write(machines, CACHE, 2));
+          real.resume();
+          for (int machine : List.of(RIGHT, WRONG, CACHE, SPARE)) {
+            Eventually.expect("a write", () -> write(machines, machine, 10 + machine));
+            assertEquals("" + (10 + machine), stored(real));
+          }
+          assertEquals("1", stored(staging));
+        }
+      }
+    }
+  }
+
+  @Test
+  void aHostThatIsAddedToTheUrlTakesOverOnceAnAdoptionHasListedIt(@TempDir Path dir)
+      throws Exception {
+    try (Postgres real = Postgres.startLogical(Postgres.versions().getLast());
+        Machines machines = new Machines(dir, "db-1", "db-2", "eu-1")) {
+      String both = startRight(machines, real);
+      awaitRecord(dir.resolve("data-" + CACHE + "/SERVERS"));
+      try (Postgres standby = real.startStandby()) {
+        String url = Machines.url(real, standby);
+        machines.kill(RIGHT);
+        machines.startHome(RIGHT, "db-1", url, both);
+        machines.await(RIGHT, "/v1/cluster", "servers lacks 127.0.0.1:" + standby.port());
+        Programs.run(Programs.tidemark("postgres", "adopt", url)).requireSuccess();
+        Eventually.expect(
+            "the adoption", () -> !machines.get(RIGHT, "/v1/cluster").contains("servers lacks"));
+        real.stop();
+        standby.promote();
+        Eventually.expect("a write", () -> write(machines, CACHE, 2));
+        assertEquals("2", stored(standby));
+      }
+    }
+  }
+
+  private static void awaitRefusal(Machines machines, int machine) throws Exception {
+    machines.await(machine, "/readyz", "Give every home node the same --postgres. To move");
+  }
+
+  private static void awaitRecord(Path file) throws InterruptedException {
+    Eventually.expect(
+        "the record", () -> Files.exists(file) && Files.readString(file).startsWith("Record"));
   }
 
   /** Gives the list of home nodes. */
   private static String startAll(Machines machines, Postgres real, Postgres staging)
       throws Exception {
-    Machines.prepare(real);
     Machines.prepare(staging);
-    String both = "db-1=%s, db-2=%s".formatted(machines.address(RIGHT), machines.address(WRONG));
-    machines.startHome(RIGHT, "db-1", real, both);
-    machines.startCache(CACHE, "eu-1", "db = " + both);
-    machines.awaitReady(RIGHT, CACHE);
+    String both = startRight(machines, real);
     machines.startHome(WRONG, "db-2", staging, both);
     return both;
+  }
+
+  /** The same, but starts only the right node and the cache. */
+  private static String startRight(Machines machines, Postgres real) throws Exception {
+    Machines.prepare(real);
+    String both = "db-1=%s, db-2=%s".formatted(machines.address(RIGHT), machines.address(WRONG));
+    machines.startHome(RIGHT, "db-1", real, both);
+    machines.startCache(CACHE, "eu-1", "db = " + both, machines.disk(CACHE));
+    machines.awaitReady(RIGHT, CACHE);
+    return both;
+  }
+
+  private static String read(Machines machines, int machine) throws SQLException {
+    try (Session app = machines.connect(machine)) {
+      return app.read("SELECT n FROM t");
+    }
   }
 
   private static boolean write(Machines machines, int machine, int n) throws SQLException {
