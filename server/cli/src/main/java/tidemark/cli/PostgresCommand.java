@@ -43,6 +43,9 @@ import tidemark.postgres.connect.Seat;
 public final class PostgresCommand {
   private static final String UNDEFINED_OBJECT = "42704";
 
+  /** Set to 1, it accepts a server whose slots may keep any amount of WAL. */
+  private static final String UNBOUNDED_SLOT = "TIDEMARK_UNBOUNDED_SLOT";
+
   static final class Target {
     @Parameters(
         paramLabel = "URL",
@@ -74,13 +77,14 @@ public final class PostgresCommand {
     PostgresUrl url = target.url();
     try (Link link = connect(url)) {
       System.out.printf("%s is PostgreSQL %s%n", url, link.setting("server_version"));
-      List<Lack> lacks = new ArrayList<>(Requirements.all(link, url, tables.filter()));
+      List<Lack> lacks = lacks(link, url, tables.filter());
       if (Requirements.isReadable(link, url)) {
         ClusterName.othersAt(link)
             .forEach(
                 other -> System.out.println("note: another cluster has the publication " + other));
         Optional.ofNullable(new Holdups(link).lack()).ifPresent(lacks::add);
-        ServerCatalog server = CatalogReader.read(link, tables.filter());
+        CatalogReader reader = CatalogReader.withoutZones(link, tables.filter());
+        ServerCatalog server = reader.read();
         List<TableVerdict> verdicts = TableVerdict.afterSetUp(server);
         verdicts.stream().map(PostgresCommand::describe).sorted().forEach(System.out::println);
         server
@@ -89,6 +93,10 @@ public final class PostgresCommand {
                 each -> System.out.println(each.name() + ": passed through, as " + each.reason()));
         Requirements.restrictions(link, server, verdicts)
             .forEach(restriction -> System.out.println("note: " + restriction));
+        reader.misfits().stream()
+            .filter(misfit -> !misfit.isRefused())
+            .forEach(
+                it -> System.out.printf("warning: %s. To mend it, %s.%n", it.what(), it.advice()));
         Fit.describe(link, server, verdicts).forEach(StatusLines::line);
       }
       if (lacks.isEmpty()) {
@@ -256,10 +264,23 @@ public final class PostgresCommand {
 
   private static void requireAll(Link link, PostgresUrl url, TableFilter filter)
       throws SQLException {
-    List<Lack> lacks = Requirements.all(link, url, filter);
+    List<Lack> lacks = lacks(link, url, filter);
     if (!lacks.isEmpty()) {
       throw new UserError("cannot run in front of %s yet.%n%s", url, describe(lacks));
     }
+  }
+
+  private static List<Lack> lacks(Link link, PostgresUrl url, TableFilter filter)
+      throws SQLException {
+    List<Lack> lacks = new ArrayList<>(Requirements.all(link, url, filter));
+    Lack limit = Requirements.slotLimit(link).orElse(null);
+    if (limit != null && "1".equals(System.getenv(UNBOUNDED_SLOT))) {
+      System.out.println("note: " + limit);
+    } else if (limit != null) {
+      String choice = "%s. To accept that, set %s=1".formatted(limit.what(), UNBOUNDED_SLOT);
+      lacks.add(new Lack(choice, limit.remedy()));
+    }
+    return lacks;
   }
 
   private static void noteIfUnseen(PostgresUrl url, PostgresUrl.Host host) {

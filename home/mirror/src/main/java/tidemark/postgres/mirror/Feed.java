@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.postgres.admin.Requirements.Lack;
 import tidemark.postgres.admin.Slot;
 import tidemark.postgres.catalog.ServerCatalog;
+import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.catalog.Tripwires;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.seal.SealSource;
@@ -55,6 +56,11 @@ public interface Feed {
 
   /** What home lacks the right to do to the publication, or null. Any thread may call it. */
   @Nullable String denied();
+
+  /** The patterns that do not do what they say. Any thread may call it. */
+  default List<TableFilter.Misfit> misfits() {
+    return List.of();
+  }
 
   /** The standby for which the mirror lately waited, in words; or null. Any thread may call it. */
   @Nullable String holdup();

@@ -164,7 +164,8 @@ final class Following implements Upstream.Follower {
             wasWrong(),
             feed.denied(),
             feed.usage(),
-            current == null ? List.of() : current.status());
+            current == null ? List.of() : current.status(),
+            feed.misfits());
   }
 
   private @Nullable String whyNotSealing() {

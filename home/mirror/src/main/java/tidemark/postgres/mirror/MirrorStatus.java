@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.postgres.admin.Slot;
+import tidemark.postgres.catalog.TableFilter;
 
 /**
  * How the mirror stands, for people.
@@ -22,7 +23,8 @@ public record MirrorStatus(
     boolean wasWrong,
     @Nullable String denied,
     Slot.Usage slot,
-    List<TableStatus> tables) {
+    List<TableStatus> tables,
+    List<TableFilter.Misfit> misfits) {
   public enum State {
     SERVED,
     COPYING,
@@ -39,6 +41,7 @@ public record MirrorStatus(
     out.list(
         tables,
         (table, to) -> to.string(table.name).string(table.state.name()).string(table.detail));
+    out.list(misfits, (it, to) -> to.string(it.what()).string(it.advice()).bool(it.isRefused()));
   }
 
   public static MirrorStatus readFrom(ByteReader in) {
@@ -49,7 +52,8 @@ public record MirrorStatus(
         nullIfEmpty(in.string()),
         new Slot.Usage(in.int64(), in.int64(), in.int64()),
         in.list(
-            from -> new TableStatus(from.string(), State.valueOf(from.string()), from.string())));
+            from -> new TableStatus(from.string(), State.valueOf(from.string()), from.string())),
+        in.list(from -> new TableFilter.Misfit(from.string(), from.string(), from.bool())));
   }
 
   private static @Nullable String nullIfEmpty(String text) {

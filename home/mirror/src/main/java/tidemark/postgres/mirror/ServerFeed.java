@@ -14,6 +14,7 @@ import tidemark.postgres.admin.Slot;
 import tidemark.postgres.admin.TakeOutCopies;
 import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.ServerCatalog;
+import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.stream.Assembler;
 import tidemark.postgres.stream.ChangeStream;
@@ -101,6 +102,11 @@ final class ServerFeed implements Feed {
   @Override
   public @Nullable String denied() {
     return keeper.denied();
+  }
+
+  @Override
+  public List<TableFilter.Misfit> misfits() {
+    return keeper.misfits();
   }
 
   @Override

@@ -2,8 +2,10 @@ package tidemark.postgres.mirror;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -126,6 +128,40 @@ class InstallationTest extends MirrorTest {
   }
 
   @Test
+  void aListOfPluginsThatLacksOursIsFoundThoughTheRoleCannotReadIt() throws Exception {
+    String known = "SELECT count(*) FROM pg_settings WHERE name = 'output_plugin_libraries'";
+    assumeTrue(connect("tidemark").select(known).equals("1"), "this release has no such list");
+    discardServerAfterwards();
+    configure("output_plugin_libraries", "test_decoding");
+    List<Lack> lacks = Requirements.all(closing(Link.open(url())), url(), TableFilter.ALL);
+    assertEquals(
+        List.of("add pgoutput to output_plugin_libraries, and reload"),
+        lacks.stream().map(Lack::remedy).toList());
+  }
+
+  @Test
+  void aCheckBesideAnOpenWriteEndsAndLeavesNoSlot() throws Exception {
+    makeSmallTable();
+    connect("app").run("BEGIN", "UPDATE t SET n = 0");
+    assertEquals(List.of(), Requirements.all(closing(Link.open(url())), url(), TableFilter.ALL));
+    assertEquals("0", app.select("SELECT count(*) FROM pg_replication_slots"));
+  }
+
+  @Test
+  void aScanOfOursStartsAtTheFirstRowThoughAnotherHasStoppedMidway() throws Exception {
+    discardServerAfterwards();
+    administer("ALTER SYSTEM SET shared_buffers = '2MB'");
+    server.stop();
+    server.resume();
+    app = connect("app");
+    app.run("CREATE TABLE wide AS SELECT g AS id FROM generate_series(1, 200000) g");
+    String first = "SELECT id FROM public.wide LIMIT 1";
+    app.select("SELECT id FROM wide OFFSET 100000 LIMIT 1");
+    assertNotEquals("1", app.select(first), "PostgreSQL no longer joins scans");
+    assertEquals("1", closing(Link.open(url())).one(first, row -> row.getString(1)));
+  }
+
+  @Test
   void eachManagedServiceIsToldItsOwnRemedies() throws Exception {
     discardServerAfterwards();
     administer("ALTER ROLE app NOREPLICATION", "ALTER SYSTEM SET wal_level = replica");
@@ -160,9 +196,7 @@ class InstallationTest extends MirrorTest {
     serveSmallTable();
     Link link = closing(Link.open(url()));
     assertEquals(List.of(), Requirements.all(link, url(), TableFilter.ALL));
-    String note =
-        Requirements.restrictions(link, CatalogReader.read(link, TableFilter.ALL), List.of())
-            .getLast();
+    String note = Requirements.slotLimit(link).orElseThrow().toString();
     assertTrue(note.contains("filling the disk") && note.contains("server parameters"), note);
 
     Client holder = connect("app");

@@ -58,6 +58,7 @@ public final class Keeper implements AutoCloseable {
   private volatile Slot.Usage usage = Slot.Usage.NONE;
 
   private volatile @Nullable String holdup;
+  private volatile List<TableFilter.Misfit> misfits = List.of();
 
   private record Denial(Step step, String reason) {}
 
@@ -103,6 +104,11 @@ public final class Keeper implements AutoCloseable {
     nudges.release();
   }
 
+  /** The patterns that do not do what they say. Any thread may ask. */
+  public List<TableFilter.Misfit> misfits() {
+    return misfits;
+  }
+
   /** Leaves these tables out until the next call, so that the server skips their changes. */
   public void rest(Set<Long> tables) {
     resting = tables;
@@ -134,6 +140,7 @@ public final class Keeper implements AutoCloseable {
       watch(link, slot);
       nudges.drainPermits();
       ServerCatalog server = catalog.read();
+      misfits = catalog.misfits();
       List<Step> steps = Publisher.steps(link, server, judgements.on(server), resting);
       if (server.publication() == null && !Requirements.toFollow(link).isEmpty()) {
         steps = List.of();

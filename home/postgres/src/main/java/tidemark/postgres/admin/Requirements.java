@@ -40,6 +40,19 @@ public final class Requirements {
   /** Before these releases the stream could silently omit a table that had just been published. */
   private static final Map<Integer, Integer> FIRST_SOUND_MINOR = Map.of(15, 13, 16, 9, 17, 5);
 
+  /** These mend the decoding of a transaction whose aborted savepoint changed the catalog. */
+  private static final Map<Integer, Integer> ADVISED_MINOR = Map.of(15, 20, 16, 16, 17, 12, 18, 7);
+
+  /**
+   * PostgreSQL checks the plugin before it waits for open transactions, so a timeout is a pass. A
+   * slot that it has not finished making is dropped.
+   */
+  private static final String TRY_SLOT =
+      """
+      SET LOCAL statement_timeout = 1000;
+      SELECT pg_drop_replication_slot(slot_name)
+      FROM pg_create_logical_replication_slot('tidemarkcheck_' || pg_backend_pid(), 'pgoutput', true)""";
+
   private static final String CATALOGS =
       SystemCatalog.ALL.stream()
           .map(SystemCatalog::name)
@@ -144,15 +157,7 @@ public final class Requirements {
                 restrictions.add(
                     "%1$s owns tables but not the publication, so sending its migrations through Tidemark does not help. To mend it: ALTER PUBLICATION %2$s OWNER TO %1$s;"
                         .formatted(owner, link.cluster().publication())));
-    if (link.setting("max_slot_wal_keep_size").equals("-1")) {
-      restrictions.add(
-          ("max_slot_wal_keep_size is unlimited. Home drops its slot when that holds %d times"
-                  + " max_wal_size, but while no home node leads, nothing keeps the slot from filling"
-                  + " the disk. If the server allows it, %s")
-              .formatted(
-                  Slot.LIMIT_IN_WAL_SIZES,
-                  Service.of(link).toSet("max_slot_wal_keep_size", "10GB")));
-    }
+    adviceOnRelease(server.database().serverVersion()).ifPresent(restrictions::add);
     if (!server.database().isTried()) {
       restrictions.add(
           ("Tidemark has not been tried on PostgreSQL %d. There, sites keep no answers from"
@@ -163,6 +168,30 @@ public final class Requirements {
     Optional.ofNullable(new Holdups(link).risk()).ifPresent(restrictions::add);
     restrictions.addAll(SynchronousNames.risks(link));
     return restrictions;
+  }
+
+  static Optional<String> adviceOnRelease(int version) {
+    int major = version / 10_000;
+    int advised = ADVISED_MINOR.getOrDefault(major, 0);
+    return Optional.of(
+            ("Update PostgreSQL to %d.%d or later, which mends a rare fault in decoding a"
+                    + " transaction that rolls back a change of the schema to a savepoint.")
+                .formatted(major, advised))
+        .filter(_ -> version % 10_000 < advised);
+  }
+
+  /** Empty unless the slot could fill the disk. A running home does without that limit. */
+  public static Optional<Lack> slotLimit(Link link) throws SQLException {
+    if (!link.setting("max_slot_wal_keep_size").equals("-1")) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Lack(
+            ("max_slot_wal_keep_size is unlimited. Home drops its slot when that holds %d times"
+                    + " max_wal_size, but while no home node runs, nothing keeps the slot from filling"
+                    + " the disk")
+                .formatted(Slot.LIMIT_IN_WAL_SIZES),
+            Service.of(link).toSet("max_slot_wal_keep_size", "10GB")));
   }
 
   /** Whether its catalog can be read at all. */
@@ -215,6 +244,7 @@ public final class Requirements {
   private void checkReplication(PostgresUrl url) throws SQLException {
     try {
       Link.openReplication(url, OUR_NAME, List.of()).close();
+      checkPlugin();
     } catch (SQLException e) {
       lacks.add(
           new Lack(
@@ -230,6 +260,19 @@ public final class Requirements {
                     + " < current_setting('max_replication_slots')::int"),
         "no replication slot is free",
         "raise max_replication_slots, and restart PostgreSQL");
+  }
+
+  /** An ordinary role cannot read the list of plugins, so a slot is tried. */
+  private void checkPlugin() {
+    try {
+      link.transact(TRY_SLOT);
+    } catch (SQLException e) {
+      // Any other failure has a check of its own, or passes.
+      need(
+          !String.valueOf(e.getMessage()).contains("output_plugin_libraries"),
+          "the role may not use the plugin pgoutput (" + Link.describe(e) + ")",
+          "add pgoutput to output_plugin_libraries, and reload");
+    }
   }
 
   /** Everyone may use these, unless the server has been hardened. Gives whether all are there. */
@@ -274,7 +317,9 @@ public final class Requirements {
   }
 
   private void checkPublication(PostgresUrl url, TableFilter filter) throws SQLException {
-    ServerCatalog server = CatalogReader.read(link, filter);
+    CatalogReader reader = CatalogReader.withoutZones(link, filter);
+    ServerCatalog server = reader.read();
+    reader.misfits().forEach(misfit -> need(!misfit.isRefused(), misfit.what(), misfit.advice()));
     String role = Link.quote(url.user());
     need(
         holds(MAY_USE_PLPGSQL),

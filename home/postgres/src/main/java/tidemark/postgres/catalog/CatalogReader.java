@@ -4,6 +4,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -140,6 +141,8 @@ public final class CatalogReader {
   /** That of the last reading. */
   private TableFilter filter;
 
+  private volatile List<TableFilter.Misfit> misfits = List.of();
+
   private final CompletableFuture<?> libraryChecks;
   private boolean lacksTexts;
   private long retryNanos;
@@ -222,11 +225,37 @@ public final class CatalogReader {
     code.ask(batch, RoutineReader.VERSION);
     batch.run(link);
 
+    Map<Name, Name> partitions = new HashMap<>();
+    List<Name> whole = new ArrayList<>();
+    Set<Listed> leftOut = new HashSet<>();
+    for (Listed relation : listed.values()) {
+      Listed root = rootOf(relation, listed);
+      if (relation.parent == 0) {
+        whole.add(relation.name);
+        if (relation.isTable && !filter.admits(relation.name)) {
+          leftOut.add(relation);
+        }
+      } else {
+        partitions.put(relation.name, root.name);
+        if (root.parent != 0 || filter.excludes(relation.name)) {
+          leftOut.add(root);
+        }
+      }
+    }
     Set<Long> described = new TreeSet<>(listed.keySet());
-    described.removeIf(oid -> !isDescribed(oid, listed));
+    described.removeIf(
+        oid -> leftOut.contains(rootOf(Objects.requireNonNull(listed.get(oid)), listed)));
     versions.keySet().retainAll(listed.keySet());
     versions.replaceAll((oid, version) -> described.contains(oid) ? version : ~version);
-    return readChanged(versions, described, tracesBefore);
+    ServerCatalog catalog = readChanged(versions, described, tracesBefore);
+    catalog.unstreamed().forEach(relation -> whole.add(relation.name()));
+    misfits = filter.misfits(whole, partitions);
+    return catalog;
+  }
+
+  /** What the last reading found wrong with the filter. Any thread may ask. */
+  public List<TableFilter.Misfit> misfits() {
+    return misfits;
   }
 
   private Unstreamed filtered(Unstreamed relation) {
@@ -236,12 +265,9 @@ public final class CatalogReader {
   }
 
   /** The filter goes by the root of a partition. */
-  private boolean isDescribed(long oid, Map<Long, Listed> listed) {
-    Listed relation = listed.get(oid);
-    return relation != null
-        && (relation.parent != 0
-            ? isDescribed(relation.parent, listed)
-            : !relation.isTable || filter.admits(relation.name));
+  private static Listed rootOf(Listed relation, Map<Long, Listed> listed) {
+    Listed parent = listed.get(relation.parent);
+    return parent == null ? relation : rootOf(parent, listed);
   }
 
   /**

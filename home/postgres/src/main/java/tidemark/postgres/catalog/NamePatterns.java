@@ -12,10 +12,17 @@ import java.util.stream.Collectors;
 public final class NamePatterns {
   public static final NamePatterns NONE = new NamePatterns(List.of());
 
+  private final List<String> texts;
   private final List<Pattern> patterns;
 
   public NamePatterns(List<String> patterns) {
+    texts = List.copyOf(patterns);
     this.patterns = patterns.stream().map(NamePatterns::compile).toList();
+  }
+
+  /** As they were given. */
+  List<String> texts() {
+    return texts;
   }
 
   public boolean isEmpty() {

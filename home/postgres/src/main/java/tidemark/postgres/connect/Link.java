@@ -49,7 +49,8 @@ public final class Link implements AutoCloseable {
   /**
    * These override the role's own settings. The timeouts free our locks if this process stalls, and
    * with {@code row_security} off a policy fails a copy instead of shortening it. A default {@code
-   * role} may lack the right to replicate, and the tripwires count on index scans.
+   * role} may lack the right to replicate, and the tripwires count on index scans. A hash of a
+   * catalog needs its rows in one order, which a scan that joins another midway would not give.
    */
   private static final List<String> SETTINGS =
       List.of(
@@ -73,6 +74,7 @@ public final class Link implements AutoCloseable {
           "plan_cache_mode=force_generic_plan",
           "max_parallel_workers_per_gather=0",
           "work_mem=16MB",
+          "synchronize_seqscans=off",
           "enable_seqscan=on",
           "enable_indexscan=on",
           "enable_indexonlyscan=on",

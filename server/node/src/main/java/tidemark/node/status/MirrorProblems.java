@@ -51,6 +51,14 @@ final class MirrorProblems {
     }
     problems.findSlotTrouble(mirror.slot());
     problems.findTables(mirror.tables());
+    for (TableFilter.Misfit misfit : mirror.misfits()) {
+      problems.add(
+          "pattern " + misfit.what(),
+          WARNING,
+          "Home's " + misfit.what() + ".",
+          (misfit.isRefused() ? "None of that table is mirrored. " : "")
+              + "To mend it, %s.".formatted(misfit.advice()));
+    }
     return problems.found;
   }
 

@@ -289,7 +289,8 @@ class StatusExchangeTest {
   @Test
   void eachTroubleOfTheMirrorIsPutInWords() {
     home.mirror =
-        new MirrorStatus(null, 40, false, null, new Slot.Usage(9, 4L << 30, 8L << 30), List.of());
+        new MirrorStatus(
+            null, 40, false, null, new Slot.Usage(9, 4L << 30, 8L << 30), List.of(), List.of());
     world.runFor(2 * SECOND);
     assertEquals(List.of(), home.problems());
 
@@ -305,7 +306,8 @@ class StatusExchangeTest {
                 new TableStatus("b", MirrorStatus.State.COPYING, ""),
                 new TableStatus("f", MirrorStatus.State.PASSED_THROUGH, TakenOut.REASON),
                 new TableStatus("c", MirrorStatus.State.SERVED, ""),
-                new TableStatus("d", MirrorStatus.State.PASSED_THROUGH, "")));
+                new TableStatus("d", MirrorStatus.State.PASSED_THROUGH, "")),
+            List.of());
     world.runFor(2 * SECOND);
     assertEquals(
         List.of(

@@ -62,11 +62,17 @@ class ManagedServiceTest {
     server.resume();
     issueToHome("first");
     String url = "postgresql://app@127.0.0.1:" + server.port() + "/shop";
-    String checked = Programs.run(LoneHome.command(dir, "postgres", "check", url)).requireSuccess();
+    String checked = runWithUnboundedSlot("check", url);
     assertTrue(checked.contains("public.item: served in the sites"), checked);
-    Programs.run(LoneHome.command(dir, "postgres", "setup", url)).requireSuccess();
+    runWithUnboundedSlot("setup", url);
     home = LoneHome.start(dir, url);
     awaitMirrored();
+  }
+
+  private static String runWithUnboundedSlot(String command, String url) throws Exception {
+    ProcessBuilder program = LoneHome.command(dir, "postgres", command, url);
+    program.environment().put("TIDEMARK_UNBOUNDED_SLOT", "1");
+    return Programs.run(program).requireSuccess();
   }
 
   @AfterAll
