@@ -206,6 +206,7 @@ model, which had not written the code in question.
 - [Which of the admitted differences are bugs](differences-and-holes.md)
 - [What the fixes for stale reads cost](cost-of-correctness.md)
 - [Running tests without their fixes](tests-without-their-fixes.md)
+- [A suite that fails for a reason](a-suite-that-fails-for-a-reason.md)
 - [Comparing answers with PostgreSQL](comparing-with-postgresql.md)
 - [Generated sessions](generated-sessions.md)
 - [Values against PostgreSQL's regression SQL](values-against-postgresql.md)

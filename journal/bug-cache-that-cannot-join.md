@@ -16,4 +16,4 @@ That tester also read, but did not show, that such a call is still shed as a rea
 
 **Mended later.** `/v1/query` still got `53000` at such a cache, since only the log told it the database's name. A gateway's answer to each ping now carries the name.
 
-**Tests.** `GatewayTest.oneThatCannotJoinLearnsItFromThePool`, which failed before, and `UnjoinedCacheTest`, whose `nothingWaitsForASiteThatHasNoCatalog` failed before too. So did its `anUnjoinedCacheAnswersOverHttp`.
+**Tests.** `GatewayTest.aNodeThatCannotJoinLearnsItsDatabaseFromThePool`, which failed before, and `UnjoinedCacheTest`, whose `nothingWaitsForASiteThatHasNoCatalog` failed before too. So did its `anUnjoinedCacheAnswersOverHttp`.

@@ -15,4 +15,4 @@
 
 **Cost.** A write whose client hung up can commit after a later one, until it is stopped. The message that closes a stream has one more byte. If it is lost or a ping overtakes it, the role's writes still wait.
 
-**Tests.** `AbandonedWritesTest.aClientThatHangsUpUnderABusyStatementHoldsUpNoOther` failed before. So did `WritesInDoubtTest.norDoesASessionThatHasItsConnectionAlready`, which now also checks the error and the lock.
+**Tests.** `AbandonedWritesTest.aClientThatHangsUpUnderABusyStatementHoldsUpNoOther` failed before. So did `WritesInDoubtTest.aSessionThatHasItsConnectionAlreadyWaitsForItsRolesWriteInDoubt`, which now also checks the error and the lock.

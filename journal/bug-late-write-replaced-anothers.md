@@ -27,4 +27,4 @@ A tester broke the first version twice. A trigger's `SET LOCAL DateStyle` was re
 | A simple query behind a statement of Tidemark's own, as when its timeout is shortened | Home cannot tell whether a block is open. |
 | What a deferred trigger writes | It runs in the commit. |
 
-**Tests.** `WritesInDoubtTest.norDoesItReplaceAnotherRolesWrite` was an expected failure, and now passes in three forms. `norDoesOneThatNoBlockCanHold` is expected to fail.
+**Tests.** `WritesInDoubtTest.aWriteInDoubtReplacesNoOtherRolesWrite` was an expected failure, and now passes in three forms. `norDoesOneThatNoBlockCanHold` is expected to fail.

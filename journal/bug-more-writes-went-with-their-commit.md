@@ -18,4 +18,4 @@
 
 **What else is left.** A simple query with its own `COMMIT` or another command could be cut or rewritten. That was [done later](bug-query-with-its-own-commit.md) for a last `COMMIT`.
 
-**Tests.** In `WritesInDoubtTest`, `norDoesALessPlainQuery`, `norDoesAnExecuteInAnExtendedQuery` and `norDoesACallByNumber` failed before, and `norDoesAProcedureThatCommits` is expected to fail. `HeldCommitsTest` checks that a call by number commits, and that a procedure which has just been given a `COMMIT` may run it. Its `aProcedureThatIsGivenACommitWhileItsCallerWaitsMayRunIt` and `computedSqlSeesTheTimeOfItsStatementAsThatOfItsTransaction` show the two costs, and are expected to fail.
+**Tests.** In `WritesInDoubtTest`, `aLessPlainQueryInDoubtReplacesNoOtherRolesWrite`, `anExecuteInAnExtendedQueryInDoubtReplacesNoOtherRolesWrite` and `aCallByNumberInDoubtReplacesNoOtherRolesWrite` failed before, and `aProcedureInDoubtThatCommitsReplacesNoOtherRolesWrite` is expected to fail. `HeldCommitsTest` checks that a call by number commits, and that a procedure which has just been given a `COMMIT` may run it. Its `aProcedureThatIsGivenACommitWhileItsCallerWaitsMayRunIt` and `computedSqlSeesTheTimeOfItsStatementAsThatOfItsTransaction` show the two costs, and are expected to fail.

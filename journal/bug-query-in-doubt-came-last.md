@@ -12,4 +12,4 @@
 
 **What is left.** The same tester killed a cache under such a write. Its client retried 0.2 s later, before home could miss the cache, so nothing was in doubt yet. Holding a commit until it has been answered does not help there, since home does send it. That is a known issue, with no fix tried and no test.
 
-**Test.** `WritesInDoubtTest.thatHoldsIfBothAreQueriesThatCallAFunction`.
+**Test.** `WritesInDoubtTest.aQueryThatCallsAFunctionWaitsForItsRolesQueryInDoubt`.

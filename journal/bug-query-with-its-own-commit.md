@@ -18,4 +18,4 @@
 | It has a `COMMIT` with no `BEGIN` | Its first part would commit by itself, and a block of ours would hide PostgreSQL's warning. |
 | It has another command, such as `SET LOCAL`, or a comment or `AND CHAIN` after its `COMMIT` | The cut was kept narrow. `END` can close a routine's body, for example. |
 
-**Tests.** `WritesInDoubtTest.norDoesAQueryThatEndsWithItsOwnCommit` failed before. `OwnCommitsTest` compares 18 scripts with PostgreSQL's own answers, and checks a cancel. The tests that need a write which cannot be held now send `UPDATE ...; COMMIT`, and `norDoesOneThatNoBlockCanHold` is still expected to fail.
+**Tests.** `WritesInDoubtTest.aQueryInDoubtThatEndsWithItsOwnCommitReplacesNoOtherRolesWrite` failed before. `OwnCommitsTest` compares 18 scripts with PostgreSQL's own answers, and checks a cancel. The tests that need a write which cannot be held now send `UPDATE ...; COMMIT`, and `norDoesOneThatNoBlockCanHold` is still expected to fail.

@@ -24,4 +24,4 @@ No scheme keeps the old write from starting when a machine wakes, since its proc
 
 **What is left.** Another role, a direct connection and a transaction that was open already do not wait. A doubt ends 5 s after its own gateway falls silent, after a minute in which the process was seen and could not be ended, or after 2 s in which PostgreSQL refuses home's own login. Each bound keeps a fault from stopping a role's writes for ever.
 
-**Tests.** `WritesInDoubtTest`. Without the fix the row ended with the old write's value, for a new session and for a pinned one. `norDoesItReplaceAnotherRolesWrite` is expected to fail.
+**Tests.** `WritesInDoubtTest`. Without the fix the row ended with the old write's value, for a new session and for a pinned one. `aWriteInDoubtReplacesNoOtherRolesWrite` is expected to fail.

@@ -60,7 +60,7 @@ class FrameTest {
   }
 
   @Test
-  void itKnowsItsLongestRecord() {
+  void aFrameKnowsItsLongestRecord() {
     assertEquals(frame.with(records.subList(2, 3)).encoded().length, frame.longestRecordBytes());
   }
 }

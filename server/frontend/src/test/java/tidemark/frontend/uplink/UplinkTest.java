@@ -140,7 +140,7 @@ class UplinkTest {
   }
 
   @Test
-  void oneThatCannotJoinLearnsItFromThePool() {
+  void aNodeThatCannotJoinLearnsItsDatabaseFromThePool() {
     SimNode starting = world.start("eu-2", "eu");
     Uplink fresh =
         new Uplink(
@@ -169,7 +169,7 @@ class UplinkTest {
   }
 
   @Test
-  void norDoesATryThatHadBegunBeforeTheClientCame() {
+  void aTryThatHadBegunBeforeTheClientCameAdmitsNoNewSession() {
     PostgresLogin login = new PostgresLogin("web", "shop", "token", Map.of());
     sessions.clear();
     answer = admitted(Note.Watch.ROLE_ONLY);
@@ -319,14 +319,14 @@ class UplinkTest {
   }
 
   @Test
-  void theyLeaveRoomForWritesThoughTheSiteAnswersNothing() {
+  void readsThatFallBackLeaveRoomForWritesThoughTheSiteAnswersNothing() {
     open(sessions, Need.WRITE);
     sessions.forEach(LoginShare::comeBack);
     assertEquals(25, open(sessions, Need.FALLBACK).size());
   }
 
   @Test
-  void theyMayTakeAllIfTheSiteAnswersNothingOnThem() {
+  void readsThatFallBackMayTakeAllConnectionsIfTheSiteAnswersNothingOnThem() {
     assertEquals(List.of(), open(sessions, Need.FALLBACK));
   }
 

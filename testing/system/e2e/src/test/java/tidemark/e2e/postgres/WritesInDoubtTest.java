@@ -79,7 +79,7 @@ class WritesInDoubtTest {
   }
 
   @Test
-  void itDoesNotReplaceItsClientsNextWrite() throws Exception {
+  void aWriteInDoubtDoesNotReplaceItsClientsNextWrite() throws Exception {
     try (RawClient client = connect("clerk")) {
       loseWriteOf(client, List.of(query(UNHELD)));
     }
@@ -107,7 +107,7 @@ class WritesInDoubtTest {
   }
 
   @Test
-  void whileItCannotBeStoppedNoHomeNodeStartsAWriteOfItsRole() throws Throwable {
+  void whileAWriteInDoubtCannotBeStoppedNoHomeNodeStartsAWriteOfItsRole() throws Throwable {
     besideAnUnstoppableWrite(
         () -> {
           Eventually.expect("another role's write", () -> write("other", "").isEmpty());
@@ -119,7 +119,7 @@ class WritesInDoubtTest {
   }
 
   @Test
-  void thatHoldsIfBothAreQueriesThatCallAFunction() throws Throwable {
+  void aQueryThatCallsAFunctionWaitsForItsRolesQueryInDoubt() throws Throwable {
     besideAnUnstoppableWrite(
         "",
         List.of(query("SELECT put('belated')" + BREAKS)),
@@ -132,7 +132,7 @@ class WritesInDoubtTest {
   }
 
   @Test
-  void norDoesASessionThatHasItsConnectionAlready() throws Throwable {
+  void aSessionThatHasItsConnectionAlreadyWaitsForItsRolesWriteInDoubt() throws Throwable {
     try (RawClient pinned = connect("clerk")) {
       assertEquals("1", valuesIn(pinned.run("SELECT 1 FROM pg_advisory_lock(1)")));
       besideAnUnstoppableWrite(
@@ -150,7 +150,7 @@ class WritesInDoubtTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"a query", "an extended query", "a whole transaction"})
-  void norDoesItReplaceAnotherRolesWrite(String form) throws Throwable {
+  void aWriteInDoubtReplacesNoOtherRolesWrite(String form) throws Throwable {
     List<FramedMessage> request = new ArrayList<>();
     for (String sql :
         form.endsWith("transaction")
@@ -172,25 +172,25 @@ class WritesInDoubtTest {
         "CALL save('belated')",
         "DO $$BEGIN PERFORM put('belated'); END$$"
       })
-  void norDoesALessPlainQuery(String sql) throws Throwable {
+  void aLessPlainQueryInDoubtReplacesNoOtherRolesWrite(String sql) throws Throwable {
     assertOtherRolesWriteStays(1, PREPARE, List.of(query(sql + BREAKS)));
   }
 
   @Test
-  void norDoesAQueryThatEndsWithItsOwnCommit() throws Throwable {
+  void aQueryInDoubtThatEndsWithItsOwnCommitReplacesNoOtherRolesWrite() throws Throwable {
     assertOtherRolesWriteStays(2, "", List.of(query("BEGIN; " + LATE_WRITE + "; COMMIT")));
     assertOtherRolesWriteStays(2, "BEGIN", List.of(query(LATE_WRITE + "; end work;")));
   }
 
   @Test
-  void norDoesAnExecuteInAnExtendedQuery() throws Throwable {
+  void anExecuteInAnExtendedQueryInDoubtReplacesNoOtherRolesWrite() throws Throwable {
     FramedMessage parse = parse("", "EXECUTE w('belated')" + BREAKS);
     assertOtherRolesWriteStays(
         1, PREPARE, List.of(parse, bind("", ""), execute("", 0), FramedMessage.SYNC));
   }
 
   @Test
-  void norDoesACallByNumber() throws Throwable {
+  void aCallByNumberInDoubtReplacesNoOtherRolesWrite() throws Throwable {
     String routine = fronted.direct("SELECT 'run'::regproc::oid");
     assertOtherRolesWriteStays(1, "", List.of(RawClient.call(routine, LATE_WRITE)));
   }
@@ -208,7 +208,7 @@ class WritesInDoubtTest {
   }
 
   @KnownBug(failsWith = "expected: <next> but was: <belated>")
-  void norDoesAProcedureThatCommits() throws Throwable {
+  void aProcedureInDoubtThatCommitsReplacesNoOtherRolesWrite() throws Throwable {
     assertOtherRolesWriteStays(20, "", List.of(query("CALL save_now('belated')" + BREAKS)));
   }
 

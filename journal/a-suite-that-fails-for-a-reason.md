@@ -1,0 +1,64 @@
+# A suite that fails for a reason
+
+**The problem.** Four of five builds had failed, each in another test. Some of those were bugs of the product, and some were races of the test's own. We had been [mending them one at a time](bug-tests-that-failed-by-chance.md). With 813 end-to-end tests, a chance of 0.2% in each lets one build in five pass, so that could not work. We changed what all tests stand on instead. No test is run again after a failure, and no limit, workload or seed has changed.
+
+## Making a stale read
+
+Tests got a stale read by committing straight to PostgreSQL and reading at the site before the log arrived, again and again until they were lucky. Each lost try left state behind, which had caused failures of its own.
+
+A `Gate` now holds the site's log or its proofs, and releases the log wholly or up to a token.
+
+| Option | Verdict |
+|---|---|
+| Stop PostgreSQL's sender with a signal | It stops home's seals too, and cannot release up to a token. |
+| Hold frames in the cache | A release would be instant. But home would see a relay that does not gain, and might sum up its tables. |
+| Freeze the site's clock as well, so that a stale answer lasts | The shipped code would have a switch that breaks the 2 s bound. |
+| **Hold them at home, by the fault that `stall` already had** | Chosen. The fault has a timestamp in place of a flag, and a fetch is cut there. |
+
+So a site keeps its promises behind a gate, and a test has 2 s from its commit to its stale read. A fault used to start a JVM, which took a part of those 2 s. The harness now calls `dev`'s control port itself.
+
+Our first tests of the gate failed for three wrong guesses:
+
+- We took the WAL's position for a token. Timestamps [have an offset](agreeing-on-offsets.md), so every wait for that position passed at once. The token now comes from a statement through home's own cache, from which the far site learns nothing.
+- We expected a fresh answer once the site had the log again. A cache may give an older result for the rest of its 2 s, so a test must hand in the token.
+- `awaitLocal` also accepts an answer that was fetched from the mirror, which is fresh whatever the gate holds. `awaitCached` demands the node's own memory.
+
+## Sharing the cores
+
+Maven built a module for every four cores, and six modules each forked a JVM for every four cores again. Nothing bounded their sum.
+
+We measured before choosing a bound. Five end-to-end classes at once kept five cores 95% busy, so a class needs about one core on average, and more while its JVMs start. That run also showed a cost that we had not thought of. Nine classes shared a cluster "for the JVM", but each fork is a JVM, and its cluster ran on to the end. Four such idle clusters took 1.8 cores. Beside them `DevClusterTest` took 233 s, against 57 s alone. That cluster now stops with its class.
+
+| Option | Verdict |
+|---|---|
+| One Maven thread | Modules without servers would wait for no reason. |
+| Take a place when a test starts its first server | The wait would count against that test's timeout. |
+| Keep a place for the life of a fork | A module with one fork could wait until the forks of another had all ended. |
+| **Each class claims cores before it starts** | Chosen. A core is a byte of a file that its holder locks, so the kernel frees it after a crash. |
+
+An end-to-end class claims three cores, a class of the store, the mirror or the transport two, and one with only a PostgreSQL one. A machine with fewer cores runs one class at a time. The clients' module still keeps one cluster between its classes.
+
+**Deadlines.** The tests that hold real processes to a few seconds are marked `@Deadline`, and run in a second pass. They are not strictly alone: one after another they would add about nine minutes. Each class claims eight cores, so four run at once on 32 cores, and one on a small machine. The store's and the mirror's tests stay in their modules' only pass, since every later module waits for those.
+
+**Order.** Classes started in reverse order of their names, so `AbandonedWritesTest`, one of the longest, came late. Surefire can sort by a file of durations, which it overwrites, so the build copies a committed one into its place. That setting would also have changed the order of methods, which we kept.
+
+Each class logs its wait, its time, and the longest that a thread of its JVM woke late. That tells a stalled machine from a stalled product. It excuses nothing.
+
+## Between two tests
+
+`@SharesCluster` heals the cluster before each test, and waits until the pool has lent nothing, a statement has passed through, and the far site has the log up to that statement's token. Home reads the catalog before it gives a token, so no new signal was needed.
+
+## Waiting
+
+`Eventually` swallowed every exception, so a wrong `40001` inside a wait was tried again until it went away. We logged what it swallowed through about 70 classes: only refused connections, `53000` and `57P03`. It now outwaits those kinds and fails at once on any other. Reading the conditions showed seven more waits that expect another error, and these name it.
+
+`ArchitectureTest` refuses a sleep that is not on its list. We read those of the end-to-end tests. Most stand for no event: they let a promised 2 s or 10 s pass, or pace a load. A late machine cannot fail those, though it can make them show less.
+
+Over 200 tests had names such as `norAStall`, which say nothing in a list of failures. They were renamed, in this journal too.
+
+## What is left
+
+- Some waits still play a scenario until it comes out as wanted: the convoys, a standby's first answer, and a login that outruns a change of its role. The log is not what they race with, so they need gates in the pool and in the check of logins.
+- Some known bugs of stopped processes and of `FormerPrimaryTest` still loop, and `@KnownBug` still allows three passes.
+- No timeout has been moved from real processes into virtual time.
+- The mirror's `Wait` still swallows every exception.
