@@ -25,6 +25,11 @@ public interface Backend {
     return null;
   }
 
+  /** False for a home node, which never has a {@link #sight}. */
+  default boolean followsLog() {
+    return true;
+  }
+
   /** Has the node fetch its log up to a timestamp straight from home, unless it has that. */
   default void hurryLog(long ts) {}
 

@@ -112,6 +112,11 @@ public final class HandedOverBackend implements Backend {
   }
 
   @Override
+  public boolean followsLog() {
+    return backend.followsLog();
+  }
+
+  @Override
   public void hurryLog(long ts) {
     requests.execute(() -> backend.hurryLog(ts));
   }

@@ -127,6 +127,11 @@ final class DirectBackend implements Backend, HomeRoute {
   }
 
   @Override
+  public boolean followsLog() {
+    return false;
+  }
+
+  @Override
   public long nowMicros() {
     HomeTime offset = leaderOffset;
     long wallMicros =

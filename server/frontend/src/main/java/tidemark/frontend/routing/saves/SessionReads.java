@@ -280,13 +280,14 @@ public final class SessionReads {
   }
 
   /**
-   * Whether a read is likely to be that of a retry, and has to be fresh. On a row that changes in
-   * each round trip, it would otherwise be stale again for ever.
+   * Whether a read must miss nothing. A home node has no log to say what it did miss. And the retry
+   * after a refusal would be stale again for ever, on a row that changes in each round trip.
    */
   public boolean mustBeFresh(@Nullable List<Integer> tables) {
-    return refusedTable != 0
-        && (tables == null || tables.contains(refusedTable))
-        && sweep.nowNanos() - refusedNanos < RETRY_NANOS;
+    return !sweep.backend.followsLog()
+        || (refusedTable != 0
+            && (tables == null || tables.contains(refusedTable))
+            && sweep.nowNanos() - refusedNanos < RETRY_NANOS);
   }
 
   public void onRefused(int table) {
