@@ -65,9 +65,9 @@ model, which had not written the code in question.
 - [Keeping transactions in the site](transactions-in-the-site.md)
 - [Reads in a transaction that has written](reads-after-writes.md)
 - [`now()` inside a transaction](time-of-a-transaction.md)
-- [A second look at what a transaction has read](lost-updates.md)
-- [Proving a write independent of a stale read](proving-writes-independent.md)
-- [Five stricter rules against stale reads](refusing-more-after-a-stale-read.md)
+- [Stale saves: ask the log and PostgreSQL](stale-saves-by-log-and-probe.md), which supersedes [a second look at what a
+  transaction has read](lost-updates.md), [proving a write independent](proving-writes-independent.md) and [five stricter
+  rules](refusing-more-after-a-stale-read.md)
 - [Naming a row's first commit within a seal](first-commit-in-a-seal.md)
 - [One connection for both kinds of database](one-connection.md)
 - [Judging a transaction by the catalog](judging-by-the-catalog.md)

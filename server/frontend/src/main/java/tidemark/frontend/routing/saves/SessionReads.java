@@ -28,6 +28,13 @@ public final class SessionReads {
   static final long STALE_NANOS = 10 * Scheduler.SECONDS;
 
   private static final long RETRY_NANOS = 3 * Scheduler.SECONDS;
+
+  /**
+   * Many programs do not retry, and their later reads must not all wait. Each refusal in a row
+   * allows more.
+   */
+  private static final int FIRST_FRESH_READS = 2;
+
   private static final int MAX_UNRESOLVED = 1 << 17;
   private static final int MAX_MARKS = 1 << 14;
   private static final int MAX_REREADS = 128;
@@ -54,6 +61,8 @@ public final class SessionReads {
   private int refusedTable;
 
   private long refusedNanos;
+  private int freshReads;
+  private int freshReadsLeft;
 
   /**
    * @param transaction gives how many the session has ended
@@ -77,6 +86,7 @@ public final class SessionReads {
     lastTargets = read.targets();
     remember(read);
     if (read.isFresh()) {
+      freshReadsLeft -= (freshReadsLeft > 0 && read.tables().contains(refusedTable)) ? 1 : 0;
       endRepeated(read);
       return;
     }
@@ -285,17 +295,24 @@ public final class SessionReads {
    */
   public boolean mustBeFresh(@Nullable List<Integer> tables) {
     return !sweep.backend.followsLog()
-        || (refusedTable != 0
+        || (freshReadsLeft > 0
             && (tables == null || tables.contains(refusedTable))
             && sweep.nowNanos() - refusedNanos < RETRY_NANOS);
   }
 
   public void onRefused(int table) {
+    long nowNanos = sweep.nowNanos();
+    boolean isAgain = table == refusedTable && nowNanos - refusedNanos < STALE_NANOS;
+    freshReads = isAgain ? Math.min(4 * freshReads, MAX_REREADS) : FIRST_FRESH_READS;
+    freshReadsLeft = freshReads;
     refusedTable = table;
-    refusedNanos = sweep.nowNanos();
+    refusedNanos = nowNanos;
   }
 
   public void onWritten(int table) {
-    refusedTable = table == refusedTable ? 0 : refusedTable;
+    if (table == refusedTable) {
+      refusedTable = 0;
+      freshReadsLeft = 0;
+    }
   }
 }

@@ -1,0 +1,88 @@
+# Stale saves: ask the log and PostgreSQL
+
+This supersedes [the first check](lost-updates.md), [proving writes independent](proving-writes-independent.md) and
+[refusing more](refusing-more-after-a-stale-read.md). It covers the site's half. The rule itself is in
+[the manual](../docs/clients.md#reading-a-row-and-writing-it-back).
+
+## The problem, and how we knew
+
+The old check had about 7,300 lines and 15 mechanisms. It guessed both facts that it needed. To learn what a read had
+missed, it ran the query again and compared the answers. To learn what a write changed, it read the write's words and
+interpreted its triggers. Each tester found another case, and each case got another mechanism.
+
+- It lost ordinary saves. A row that was read on one connection of a pool and saved on another undid a deposit in 20 of
+  20 tries. A refusal came at `COMMIT`, where Knex hides it.
+- It refused innocent ones. Sequel's suite got 66 errors with no other client.
+- It took 1.3 to 3.1 ms of an event loop for each write, and tripled a hit's user time.
+
+Both facts can be had exactly. The log has every change with its keys, and a result already carries the ranges that it
+read. PostgreSQL knows which tables a statement changed, and whether a row is the transaction's own.
+
+## The design
+
+A read is noted with its ranges and the last timestamp that it reflects. About a round trip later the cache has a
+position from home that was asked for after the read came, and the log has reached it. The changes in between that
+meet the ranges are what it missed. A write takes those rows home, and the gateway probes for them before any commit.
+If the write changes a table of which a read is still unresolved, home asks the site again.
+
+We weighed these choices by argument. Only the chosen ones were built, so the others have no numbers.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Who resolves a read? | The site, from its own log | Home's mirror. A lone save would take one trip and not two. But each write would carry the ranges of its connection's last 30 reads or so, a search has hundreds, and a home node that is still copying has no log. It would have needed the site's way as a fallback anyway. |
+| When? | At once, by a sweep every 10 ms in slices of 32 | At the next write. A cache that serves 40,000 reads a second would keep 400,000 of them for 10 s, and at full size the log forgets sooner than that. |
+| A paused relay | After 10 ms the cache fetches the log straight from the leader, as it does for a gap | A second resolver at home, for the same reason as above. |
+| What goes with a write? | Table ids for unresolved reads, and keys only for rows that are known to be stale | Keys for unresolved reads too. The site can rule those out by the write's imprint, which costs PostgreSQL nothing. |
+| A write that meets an unresolved read | Is sent at once, and holds its lock for the second trip | Waiting in the site first. That holds no lock and takes as long, but it needs a proof through the relay, and so a second way out when that stalls. It is the next thing to try if busy rows queue. |
+| Freeing a row that is read again | Lazily, against the last 128 reads, and only for marks that a write may hit | At each read. A search with 300 ranges against 1,000 marks costs more than the search. |
+| Other connections | One time for each key, in a table of longs, and a map of the misses | A table of versions for each key. A busy row overflows it, and merging versions blames commits that nobody missed. |
+
+**The write's text only ever spares.** An imprint or an addition can take a row out of the probe, and never put one
+in. It counts only if PostgreSQL's counters for the table equal the statement's tag, so a trigger that writes there
+voids it. The one exception is the pool's rule, whose key has to come from somewhere.
+
+**A later commit must not pass for a missed one.** Two earlier attempts at pools failed on this. Now each write brings
+back a position from before itself, which bounds all the cache's earlier reads, and each change in the log has the
+position of its own commit within its seal. A migration has no such position. So the cache notes when it last sent one,
+and then counts none for the reads before it.
+
+**A pipeline pays one trip.** A hundred updates after a list would each have met the same unresolved read. The answer to
+the first question therefore revises the suspects of all that are queued behind it.
+
+**A pool's refusals are bounded.** A blind write looks exactly like the save of a stale copy. On a row that is watched
+and written many times a second, every write would fail. Three refusals in 10 s let any retry loop end, and a row that
+busy loses saves on a direct connection too. We did not try other windows than a second.
+
+**A retry's reads are fresh, but only a few.** On a row that changes in each round trip, a retry would be stale for ever.
+At first all of a connection's reads of the table waited for 3 s after a refusal. The benchmark does not retry, like
+Django and Rails, and up to 0.28% of a second's reads then left the site, for about one refusal in 700 writes. Now two
+reads wait, and four times as many after each further refusal.
+
+## What the first version got wrong
+
+It passed four of the five known cases at its first run. The acceptance tests were written from the rule by someone
+else, and found these within minutes.
+
+| Fault | Kind | Cause |
+|---|---|---|
+| `hits = hits + 1` beside a stamp was refused | Needless | Timestamps count from 2000, and the clock from 1970. |
+| A poll that showed another row freed the first | Lost | A row was judged across all scans together. It has left the answer if it has left any scan. |
+| `SELECT 1 … AND total >= 0` freed `total` | Lost | A plan's columns include those of its filter. A second read has to *show* what the first showed. |
+| The same text in another time zone freed a row | Lost | The question lacked the zone. |
+| An anti-join missed a child, and a second was inserted | Lost | It showed that there was none, though its answer had rows. |
+| `CREATE TABLE AS WITH (INSERT …) TABLE x` was not probed | Lost | Home looked for the word `select`. |
+| A row that another deleted later failed unrelated updates | Needless | A missing row was taken for ours. It now is only if the statement can remove keys. |
+| A refusal told a role a key that it may not read | Leak | We assumed that whoever had read the row could read its key. |
+| A session hung | Hang | The site waited for a verdict from a connection that had gone. |
+| Each save at a home node's own port failed after 2 s | Needless | That node has no log. The benchmark's own bookkeeping found it. Its reads are now fresh. |
+
+So the hard part was not finding what a read missed. It was deciding when a later read has made up for it, since that
+has to err the other way.
+
+## What stays open
+
+- A lone `SET updated_at = now()` is checked like any other write, since it looks just like a claim. Rails's `touch`
+  on a busy row that the connection has just read stale is therefore refused.
+- A mark names its table, so it does not follow a row into a detached partition or a table that is swapped in.
+- A standby's answer may have seen a version that came and went within one seal, of which the log has no row.
+- The columns that chose or sorted a read's rows come from its words, since kept answers have no plan. They err wide.
