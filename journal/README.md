@@ -91,6 +91,8 @@ model, which had not written the code in question.
 - [No read passes a write](no-read-passes-a-write.md)
 - [Leases between the caches of a site](leases-between-neighbours.md)
 - [Neighbours without leases](neighbours-without-leases.md)
+- [Holding the confirmation for the log](holding-the-confirmation.md)
+- [Tokens behind a pooler](tokens-behind-a-pooler.md)
 - [A migration's one slow second](a-migrations-second.md)
 - [What real applications showed](real-applications.md)
 - [The trips of requests that only read](trips-of-reading-requests.md)

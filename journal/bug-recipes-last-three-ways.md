@@ -16,7 +16,7 @@ We did not let `pool.token` give the position itself. The whole pool shares it, 
 
 ## PgBouncer in transaction mode
 
-This is still open, and `FrameworksTest.aRecipeCarriesATokenBehindPgBouncerInTransactionMode` is expected to fail. Two fixes were thought through and not built.
+This has [since been fixed](tokens-behind-a-pooler.md). At the time it was open, and `FrameworksTest.aRecipeCarriesATokenBehindPgBouncerInTransactionMode` is expected to fail. Two fixes were thought through and not built.
 
 - A comment with the token on each statement gives every statement a new text, which defeats the drivers' prepared statements. Nor would the recipe learn its new token, since a server connection reports that only when it changes.
 - If a cache shared each token that is handed in among the role's connections, one forged cookie would stop everybody's reads.

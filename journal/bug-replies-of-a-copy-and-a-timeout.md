@@ -1,6 +1,6 @@
 # A COPY's early tag, and a timeout's code
 
-Both bugs are open, and 0.3.0 has them too. We have attempted neither.
+0.3.0 has both bugs too. The first has [since been fixed](bug-replies-before-their-commit.md).
 
 **Found by** a tester of ordinary clients.
 

@@ -7,10 +7,13 @@ from psycopg_pool import ConnectionPool
 
 from tidemark_token import User, connection_for
 
+# PgBouncer keeps no prepared statements before its release 1.21.
+OPTIONS = {"prepare_threshold": None} if os.environ.get("POOLED") else {}
+
 with (
-    psycopg.connect(autocommit=True) as near,
-    ConnectionPool() as nearby,
-    ConnectionPool(f"port={os.environ['FAR_PORT']}") as far,
+    psycopg.connect(autocommit=True, **OPTIONS) as near,
+    ConnectionPool(kwargs=OPTIONS) as nearby,
+    ConnectionPool(f"port={os.environ['FAR_PORT']}", kwargs=OPTIONS) as far,
 ):
     for server in ("''", "'@' || extract(epoch FROM pg_postmaster_start_time())"):
         near.execute("UPDATE item SET name = %s WHERE id = 1", [server])

@@ -139,9 +139,9 @@ class LiveController < ItemsController
 end
 
 sites = { writing: ENV.fetch('PGPORT'), far: ENV.fetch('FAR_PORT') }
-ActiveRecord::Base.connects_to(
-  database: sites.transform_values { |port| { adapter: 'postgresql', database: ENV['PGDATABASE'], port: port } }
-)
+# PgBouncer keeps no prepared statements before its release 1.21.
+login = { adapter: 'postgresql', database: ENV['PGDATABASE'], prepared_statements: ENV['POOLED'].blank? }
+ActiveRecord::Base.connects_to(database: sites.transform_values { |port| login.merge(port: port) })
 
 # Keeps cookies as a browser does.
 class Visitor

@@ -101,8 +101,13 @@ export class TokenPool extends pg.Pool {
     const ignore = () => {};
     client.on('error', ignore);
     try {
-      if ((this.#held.get(client) ?? 0n) !== this.#token) {
-        await client.query('SELECT tidemark.use_token($1)', [this.token]);
+      // Even a token of 0 is handed over once, since only then does PgBouncer carry the next ones.
+      if (this.#held.get(client) !== this.#token) {
+        await client.query('SELECT tidemark.use_token($1)', [this.token]).catch((error) => {
+          // A plain PostgreSQL lacks the schema, and needs no token.
+          if (error.code !== '3F000' || this.#token !== 0n) throw error;
+          this.#held.set(client, 0n);
+        });
       }
       if (performance.now() - this.#positionMillis < STALENESS_MILLIS) {
         await client.query(`SET tidemark.token = '${EVERYTHING}'`);

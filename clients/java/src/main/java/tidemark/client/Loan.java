@@ -95,7 +95,9 @@ final class Loan {
   }
 
   private void handOver(List<String> positions, long wanted) throws SQLException {
-    if (held() == wanted && positions.isEmpty()) {
+    // A pooler carries the token only once a hand-over has put it behind the application's name.
+    String name = driver.getParameterStatus("application_name");
+    if (held() == wanted && positions.isEmpty() && name != null && name.contains(" tidemark:")) {
       return;
     }
     String raises = ", set_config('tidemark.token', ?, false)".repeat(positions.size());

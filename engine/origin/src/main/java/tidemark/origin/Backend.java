@@ -20,6 +20,18 @@ public interface Backend {
   /** A catalog that is as fresh as a read with this token and staleness would be. */
   void catalog(long token, long maxStalenessNanos, long waitedNanos, Reply<Catalog> reply);
 
+  /**
+   * Succeeds as the node's log reaches a token, or soon after the wait if it does not. The value
+   * says which.
+   */
+  default void awaitLog(long token, long waitNanos, Reply<Boolean> reply) {
+    catalog(
+        token,
+        Read.MAX_STALENESS_NANOS,
+        0,
+        Reply.of(_ -> reply.succeed(catalogAt(token) != null), _ -> reply.succeed(false)));
+  }
+
   /** The log as a read with this token and staleness finds it; null if the node follows none. */
   default @Nullable LogSight sight(long token, long maxStalenessNanos) {
     return null;

@@ -34,6 +34,11 @@ public final class HandedOverBackend implements Backend {
   }
 
   @Override
+  public void awaitLog(long token, long waitNanos, Reply<Boolean> reply) {
+    requests.execute(() -> backend.awaitLog(token, waitNanos, back(reply)));
+  }
+
+  @Override
   public void read(Read read, long waitedNanos, Reply<ReadResult> reply) {
     if (!here.tryRead(read, reply)) {
       handOver(read, waitedNanos, reply, true);

@@ -236,6 +236,14 @@ public final class CacheNode implements Backend {
   }
 
   @Override
+  public void awaitLog(long token, long waitNanos, Reply<Boolean> reply) {
+    Runnable answer = () -> reply.succeed(catalogAt(token) != null);
+    if (catalogAt(token) != null || !logWait.parkFor(waitNanos, token, answer)) {
+      answer.run();
+    }
+  }
+
+  @Override
   public @Nullable LogSight sight(long token, long maxStalenessNanos) {
     Holdings held = holdings;
     if (held == null || held.hasLost(token)) {

@@ -24,6 +24,7 @@ public final class Awaited<T> {
   private final Consumer<Request<T>> onFailed;
   private final Consumer<Request<T>> onSkipped;
   private boolean skips;
+  private long addedCount;
 
   /**
    * Starts with none.
@@ -51,7 +52,18 @@ public final class Awaited<T> {
       onSkipped.accept(request);
     } else {
       requests.add(request);
+      addedCount++;
     }
+  }
+
+  /** How many requests it has ever awaited. */
+  public long addedCount() {
+    return addedCount;
+  }
+
+  /** How many of those it awaits no longer. */
+  public long endedCount() {
+    return addedCount - requests.size();
   }
 
   public boolean isEmpty() {

@@ -42,6 +42,8 @@ public record Profile(
   public static final String STALENESS = "tidemark.max_staleness";
   public static final String LOGIN_STALENESS = "tidemark.login_staleness";
 
+  public static final String REPLY_WAIT = "tidemark.reply_wait";
+
   /** Among the settings: the words, with blanks between, that extensions' settings start with. */
   public static final String TAKEN_PREFIXES = "tidemark.taken_prefixes";
 

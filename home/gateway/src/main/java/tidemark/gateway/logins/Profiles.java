@@ -149,6 +149,7 @@ public final class Profiles {
       Set.of(
           Profile.STALENESS,
           Profile.LOGIN_STALENESS,
+          Profile.REPLY_WAIT,
           "tidemark.token",
           "tidemark.snapshot",
           "tidemark.source");

@@ -16,7 +16,7 @@ public record Committed(long token, boolean mayBeAnything, boolean altersLogins)
   }
 
   /** Stands for both. */
-  Committed and(Committed other) {
+  public Committed and(Committed other) {
     return new Committed(
         Math.max(token, other.token),
         mayBeAnything || other.mayBeAnything,

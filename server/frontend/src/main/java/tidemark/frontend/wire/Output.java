@@ -67,6 +67,12 @@ public final class Output {
     out.raw(out.array(), bytes, rest);
   }
 
+  /** Forgets what has been written since the output had this size. */
+  public void truncate(int size) {
+    out.clear();
+    out.raw(out.array(), 0, size);
+  }
+
   public void clear() {
     if (out.size() > MAX_KEPT_BYTES) {
       out = new ByteWriter(INITIAL_BYTES);

@@ -69,6 +69,39 @@ class TokenTest extends WireTest {
     assertEquals(7, client.token());
   }
 
+  /** As PgBouncer does when it gives a client another connection. */
+  private Wire moveClientOf(Wire last) {
+    Wire next = Wire.connect(port, "tidemark.token", "999999999");
+    next.ask("SET application_name='" + last.parameters.get("application_name") + "';");
+    return next;
+  }
+
+  @Test
+  void theReportedNameCarriesTheTokenOnlyAfterUseToken() {
+    client.ask("SET application_name = 'shop'; SET tidemark.token = 5");
+    assertEquals("shop", client.parameters.get("application_name"));
+    client.ask("SELECT tidemark.use_token('7')");
+
+    Wire next = moveClientOf(client);
+    assertEquals(7, next.token());
+    assertEquals("shop", next.value("SHOW application_name"));
+    next.ask(READ);
+    assertEquals(backend.lastTs(), moveClientOf(next).token());
+  }
+
+  @Test
+  void theReportedNameCarriesADemandForAllThatIsSavedUntilAReadHasMetIt() {
+    nowNanos = Scheduler.SECONDS;
+    client.ask("SELECT tidemark.use_token('')");
+    client.ask("SET tidemark.token = '0/0@0.000000'");
+
+    Wire next = moveClientOf(moveClientOf(client));
+    next.ask(READ);
+    assertEquals(0, backend.reads.getLast().maxStalenessNanos());
+    moveClientOf(next).ask(READ);
+    assertEquals(Read.MAX_STALENESS_NANOS, backend.reads.getLast().maxStalenessNanos());
+  }
+
   @Test
   void aTokenFromTheFutureFailsOnlyTheReadThatNeedsIt() {
     assertEquals("C(SET) Z(I)", client.ask("SET tidemark.token = '999999999'"));

@@ -46,7 +46,7 @@ public final class LogWait {
   }
 
   /** Likewise, but for a given time, however the log is faring. */
-  boolean parkFor(long waitNanos, long ts, Runnable resume) {
+  public boolean parkFor(long waitNanos, long ts, Runnable resume) {
     if (parked.size() >= MAX_PARKED) {
       return false;
     }

@@ -198,6 +198,7 @@ final class Parameters implements SessionFunctions {
       case CURRENT_SETTING -> currentSetting(arguments);
       case SET_CONFIG -> setConfig(arguments);
       case USE_TOKEN -> {
+        state.tokenReplacements++;
         state.token =
             arguments.getFirst() instanceof String text && !text.isEmpty() ? parseToken(text) : 0;
         yield Long.toString(state.token);

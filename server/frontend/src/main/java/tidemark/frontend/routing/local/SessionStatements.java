@@ -214,6 +214,7 @@ public final class SessionStatements implements SessionFunctions {
     String name = first == null ? null : Comparisons.lower(first);
     if (function == Name.USE_TOKEN) {
       state.dropToken();
+      state.tokenReplacements++;
       set(State.TOKEN, first == null || first.isEmpty() ? null : first, false);
       return show(State.TOKEN);
     }

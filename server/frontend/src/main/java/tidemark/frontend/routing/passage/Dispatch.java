@@ -69,6 +69,7 @@ final class Dispatch {
         outbound.note(new Note.AskSoFar());
       }
       recorder.send(request, () -> outbound.send(request, why, state));
+      passage.replies.onSent(request.type);
       if (Awaited.endsGroup(request.type)) {
         // A Query that is skipped ends nothing.
         passage.isInGroup = awaited.skips();

@@ -33,9 +33,9 @@ final class Inbound {
     this.settlement = settlement;
   }
 
-  void forward(FramedMessage reply, Output out) {
+  void forward(FramedMessage reply) {
     answering.onForwarded(reply);
-    out.raw(reply.bytes());
+    passage.replies.add(reply);
   }
 
   void take(FramedMessage reply, Output out) {
@@ -103,7 +103,7 @@ final class Inbound {
         passage.saves.onError(reply, sent == null ? null : sent.text());
         answering.fail();
         client.reporter.reportLabels(client.state, out);
-        forward(Veto.translate(reply), out);
+        forward(Veto.translate(reply));
         return;
       }
       default -> {}
@@ -111,8 +111,10 @@ final class Inbound {
     forward(
         sent != null && reply.type() == 'T'
             ? outbound.movedCursors.restore(reply, sent.subject())
-            : reply,
-        out);
+            : reply);
+    if (sent != null && !sent.changes().isEmpty() && changesStatements(reply)) {
+      passage.replies.keep();
+    }
   }
 
   /** Takes a reply to what the client knows nothing of, and says whether it was one. */
@@ -161,15 +163,18 @@ final class Inbound {
       sent.onReply().accept(reply);
     }
     if (!request.remark().changes().isEmpty()) {
-      String tag = reply.type() == 'C' ? FramedMessage.string(reply.body()) : "";
-      boolean isDone =
-          "13".indexOf(reply.type()) >= 0
-              || tag.startsWith("DEALLOCATE")
-              || tag.equals("DISCARD ALL");
+      boolean isDone = changesStatements(reply);
       if (isDone || reply.type() == 'Z') {
         passage.settleChanges(request, isDone);
       }
     }
+  }
+
+  private static boolean changesStatements(FramedMessage reply) {
+    String tag = reply.type() == 'C' ? FramedMessage.string(reply.body()) : "";
+    return "13".indexOf(reply.type()) >= 0
+        || tag.startsWith("DEALLOCATE")
+        || tag.equals("DISCARD ALL");
   }
 
   /** Whether it answers an update of {@link OwnSettings}, which has not failed. */

@@ -189,6 +189,7 @@ final class OwnChanges {
     for (int i = 0; i < resets.size(); i++) {
       if (resets.get(i).text.equals(text)) {
         client.state.dropToken();
+        client.state.tokenReplacements += text.traits().tokenCalls.size();
         client.state.takeToken(resets.get(i).givenSince);
         client.state.raiseToken(issuedToken);
         resets.subList(0, i + 1).clear();

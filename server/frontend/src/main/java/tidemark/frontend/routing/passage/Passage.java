@@ -63,6 +63,7 @@ public final class Passage {
   private final Dispatch dispatch;
   private final Inbound inbound;
   private final Trips trips;
+  final ReplyBuffer replies;
   public final Descriptions descriptions;
   final SaveCheck saves;
   public final RemoteTransaction transaction;
@@ -98,6 +99,7 @@ public final class Passage {
 
     recorder = new Recorder(client.routing, client.namespace);
     settlement = new Settlement(client);
+    replies = new ReplyBuffer(awaited, settlement::shareSeen);
     transaction = new RemoteTransaction(client.routing, settlement.writes);
     saves = new SaveCheck(client);
     signals = new Signals(client, this::textOf);
@@ -219,7 +221,7 @@ public final class Passage {
   }
 
   public long heldBytes() {
-    return recorder.heldBytes() + (conduit == null ? 0 : conduit.heldBytes());
+    return recorder.heldBytes() + replies.heldBytes() + (conduit == null ? 0 : conduit.heldBytes());
   }
 
   public @Nullable Text textOf(WaitingMessage request) {
@@ -368,8 +370,16 @@ public final class Passage {
     }
   }
 
-  /** Passes on the next reply, if one has come. */
+  /** Takes the next reply, if one has come, and passes on those that are due. */
   public boolean receive(Output out) {
+    if (conduit == null) {
+      return false;
+    }
+    boolean hasTaken = takeNext(replies.output());
+    return replies.sendDue(!isBusy() || client.isOver(), out) || hasTaken;
+  }
+
+  private boolean takeNext(Output out) {
     if (keepsToken() && outbound.snapshot.own.awaitsLog()) {
       client.wakeSoon();
     }
@@ -424,7 +434,7 @@ public final class Passage {
   private void heed(Note note, Output out) {
     switch (note) {
       case Note.Piece(FramedMessage piece) when piece.isFirst() -> inbound.take(piece, out);
-      case Note.Piece(FramedMessage piece) -> inbound.forward(piece, out);
+      case Note.Piece(FramedMessage piece) -> inbound.forward(piece);
       case Note.SoFar soFar -> {
         settlement.shareHere(soFar.token());
         // The site reads nothing in a transaction that has one snapshot.
@@ -521,6 +531,7 @@ public final class Passage {
     }
     inbound.answering = new Answering();
     client.reporter.ready(state, out);
+    replies.flush();
     if (!isBusy()) {
       outbound.expectsTransaction = isInTransaction();
       outbound.onAnswered();
@@ -567,6 +578,7 @@ public final class Passage {
 
   private void onRefused(Note.Refused refusal, Output out) {
     SqlException reason = refusal.reason();
+    replies.dropResults();
     if (!outcomes.coversAll(refusal)) {
       onFailure(true, out);
     } else if (reason.state().startsWith("28")) {
@@ -580,6 +592,7 @@ public final class Passage {
   void onFailure(boolean wasOpen, Output out) {
     Loss loss = outcomes.ofLoss(wasOpen, hold, isInGroup);
     owesToken |= wasOpen;
+    replies.dropResults();
     if (inbound.answering.isInMessage()) {
       client.end(null);
     } else if (loss.endsSession()) {

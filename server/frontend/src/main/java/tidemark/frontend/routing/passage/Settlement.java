@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tidemark.frontend.routing.proofs.PostgresSettings;
 import tidemark.frontend.routing.session.RoutedSession;
 import tidemark.frontend.routing.state.State;
@@ -38,7 +39,7 @@ final class Settlement {
   final Presumptions presumptions;
   final OwnChanges ownChanges;
   private final RoutedSession client;
-  private final ErrorHold errorHold;
+  private final LogHold logHold;
 
   /** Those that look harmless. */
   private final Set<Text> queries = new HashSet<>(0);
@@ -57,9 +58,15 @@ final class Settlement {
   /** The token for the commit that the next reply tells of; 0 if it tells of none. */
   private long coveredToken;
 
+  /** Covers the rows that have come from home, and have yet to go to the client; or 0. */
+  private long seenToken;
+
+  /** The commits that those rows' statements may have collided with. */
+  private @Nullable Committed collided;
+
   Settlement(RoutedSession client) {
     this.client = client;
-    errorHold = new ErrorHold(client);
+    logHold = new LogHold(client);
     presumptions = new Presumptions(client);
     ownChanges = new OwnChanges(client);
   }
@@ -136,13 +143,28 @@ final class Settlement {
   void onFailed(Note.Failed failed) {
     coveredToken = failed.token();
     client.state.mayHaveWritten = true;
-    errorHold.begin(writes.committed(failed.token(), failed.collisions().tables()));
+    logHold.begin(
+        writes.committed(failed.token(), failed.collisions().tables()),
+        LogHold.ERROR_PATIENCE_NANOS);
   }
 
   void onSeen(Note.Seen seen) {
-    shareHere(seen.token());
+    seenToken = Math.max(seenToken, seen.token());
     if (seen.collisions().arePossible()) {
-      share(writes.committed(seen.token(), seen.collisions().tables()));
+      Committed write = writes.committed(seen.token(), seen.collisions().tables());
+      collided = collided == null ? write : collided.and(write);
+    }
+  }
+
+  /** Rows are about to go to the client. Until then the role's readers need not wait for them. */
+  void shareSeen() {
+    if (seenToken != 0) {
+      shareHere(seenToken);
+      seenToken = 0;
+    }
+    if (collided != null) {
+      share(collided);
+      collided = null;
     }
   }
 
@@ -176,7 +198,7 @@ final class Settlement {
     State state = client.state;
     ownChanges.onIssued(settled.token());
     state.settledTs = Math.max(state.settledTs, settled.token());
-    share(settled.token(), settled.doings());
+    share(settled.token(), settled.doings(), state.replyWaitNanos);
     if (deed == Deed.WRITE && !hasFailed && settled.token() != 0) {
       state.snapshot = settled.token();
     }
@@ -187,11 +209,17 @@ final class Settlement {
   }
 
   void share(long token, Doings doings) {
-    client.state.mayHaveWritten |= doings.mayHaveWritten();
+    share(token, doings, 0);
+  }
 
-    shareHere(token);
-    if (token != 0 && doings.mayHaveWritten()) {
+  private void share(long token, Doings doings, long waitNanos) {
+    client.state.mayHaveWritten |= doings.mayHaveWritten();
+    if (token == 0 || !doings.mayHaveWritten()) {
+      shareHere(token);
+    } else if (waitNanos == 0) {
       share(writes.committed(token, doings));
+    } else {
+      logHold.begin(writes.committed(token, doings), waitNanos);
     }
   }
 
@@ -199,13 +227,13 @@ final class Settlement {
     client.admission.sharedToken().share(write, client.routing.nowNanos());
   }
 
-  /** An error waits for the log. */
+  /** Whether the next reply waits for the log. */
   boolean holdsReplies(Awaited<?> awaited) {
-    Committed told = errorHold.tryToEnd(awaited);
+    Committed told = logHold.tryToEnd(awaited);
     if (told != null) {
       share(told);
     }
-    return errorHold.isHolding();
+    return logHold.isHolding();
   }
 
   private void adopt(Map<String, String> found, boolean hasSetStaleness, State state) {

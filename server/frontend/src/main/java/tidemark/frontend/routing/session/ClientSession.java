@@ -40,7 +40,7 @@ public abstract class ClientSession<M extends WaitingMessage> {
     this.initial = initial;
     this.wake = wake;
     state = initial.copy();
-    inbox = new Inbox<>(limits, this::read);
+    inbox = new Inbox<>(limits, message -> read(reporter.unpackToken(message, state)));
   }
 
   /** If it throws, the session ends once the earlier messages have been answered. */

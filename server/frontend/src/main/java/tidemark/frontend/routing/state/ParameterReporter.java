@@ -31,6 +31,20 @@ public final class ParameterReporter {
   private long snapshot = Long.MIN_VALUE;
   private long token = Long.MIN_VALUE;
   private String source = "";
+
+  /** As of the last ReadyForQuery. From the first on, a {@link PooledToken} is reported. */
+  private long tokenReplacements;
+
+  /** Whether the group at hand may be a pooler's, whose client sees none of its replies. */
+  private boolean mayAnswerPooler;
+
+  /** Whether the last group may have been. */
+  private boolean mayBeUnheard;
+
+  /** The session's last demand for a proof, and whether no read or commit has met that yet. */
+  private long demandNanos;
+
+  private boolean isDemandOpen;
   private @Nullable ByteWriter withheld;
   private @Nullable PostgresSettings settings;
   private @Nullable LiteralSettings literals;
@@ -94,14 +108,21 @@ public final class ParameterReporter {
 
   /** A negative snapshot stands for none. */
   public void reportLabels(long newSnapshot, long newToken, String newSource, Output out) {
+    boolean isNameOutdated = token != newToken;
     if (snapshot != newSnapshot) {
+      isNameOutdated |= isDemandOpen;
+      isDemandOpen = false;
       snapshot = newSnapshot;
       out.begin('S').raw(SNAPSHOT);
       (snapshot < 0 ? out : out.timestamp(snapshot)).int8(0).end();
     }
-    if (token != newToken) {
+    if (token != newToken || mayBeUnheard) {
       token = newToken;
+      mayBeUnheard = false;
       out.begin('S').raw(TOKEN).timestamp(token).int8(0).end();
+    }
+    if (isNameOutdated && tokenReplacements != 0) {
+      sendName(out);
     }
     if (!source.equals(newSource)) {
       source = newSource;
@@ -152,10 +173,43 @@ public final class ParameterReporter {
       handedOver.forEach((name, value) -> report(name, value, out));
     }
     handedOver.clear();
+    reportForPooler(state, out);
     if (state.status == 'I') {
       releaseNotifications(out);
     }
     out.readyForQuery(state.status);
+  }
+
+  /** Gives the request, or the hand-over for it if it brings a {@link PooledToken} back. */
+  public FramedMessage unpackToken(FramedMessage request, State state) {
+    if (!PooledToken.mayBePoolers(request)) {
+      return request;
+    }
+    mayAnswerPooler = true;
+    FramedMessage handOver = PooledToken.unpack(request, told.getOrDefault(PooledToken.NAME, ""));
+    if (handOver == null) {
+      return request;
+    }
+    state.tokenReplacements++;
+    return handOver;
+  }
+
+  /** Behind a pooler, the client may have been told other values than this connection has given. */
+  private void reportForPooler(State state, Output out) {
+    boolean isReplaced = state.tokenReplacements != tokenReplacements;
+    boolean isDemandNew = state.staleness.sinceNanos() != demandNanos;
+    tokenReplacements = state.tokenReplacements;
+    demandNanos = state.staleness.sinceNanos();
+    if (tokenReplacements == 0) {
+      return;
+    }
+    if (isReplaced || isDemandNew) {
+      isDemandOpen = isDemandNew && demandNanos != 0;
+      out.begin('S').raw(TOKEN).timestamp(token).int8(0).end();
+      sendName(out);
+    }
+    mayBeUnheard = mayAnswerPooler;
+    mayAnswerPooler = false;
   }
 
   /** It waits for the end of a transaction that PostgreSQL may not know of, unless many do. */
@@ -183,8 +237,17 @@ public final class ParameterReporter {
     }
   }
 
-  private static void send(String name, String value, Output out) {
-    FramedMessage.put(FramedMessage.put(out.begin('S').body(), name), value);
+  private void sendName(Output out) {
+    send(PooledToken.NAME, told.getOrDefault(PooledToken.NAME, ""), out);
+  }
+
+  private void send(String name, String value, Output out) {
+    boolean hasToken = tokenReplacements != 0 && name.equals(PooledToken.NAME);
+    String shown =
+        hasToken
+            ? PooledToken.nameWith(value, Math.max(0, token), isDemandOpen ? demandNanos : 0)
+            : value;
+    FramedMessage.put(FramedMessage.put(out.begin('S').body(), name), shown);
     out.end();
   }
 }

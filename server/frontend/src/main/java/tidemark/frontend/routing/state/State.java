@@ -30,6 +30,8 @@ public final class State {
   public static final String SOURCE = "tidemark.source";
   public static final String STALENESS = OwnChange.STALENESS;
 
+  private static final long MAX_REPLY_WAIT_MILLIS = 50;
+
   /** Fails a transaction in PostgreSQL, and says why in its log. */
   private static final String FAIL = "SET transaction_failed_in_tidemark TO on;";
 
@@ -47,16 +49,8 @@ public final class State {
     }
 
     public static Staleness of(String setting, String value) {
-      try {
-        long millis = Durations.millis(value);
-        long limit = Read.MAX_STALENESS_NANOS / Scheduler.MILLIS;
-        if (millis > limit) {
-          throw Durations.invalid("the most is " + Durations.show(limit));
-        }
-        return new Staleness(Durations.show(millis), millis * Scheduler.MILLIS, 0);
-      } catch (SqlException problem) {
-        throw invalidValue(setting, value, problem);
-      }
+      long millis = millisUpTo(Read.MAX_STALENESS_NANOS / Scheduler.MILLIS, setting, value);
+      return new Staleness(Durations.show(millis), millis * Scheduler.MILLIS, 0);
     }
 
     /** The other bound if it is the lower, and otherwise this one. */
@@ -86,6 +80,9 @@ public final class State {
   /** The highest that the client has handed in, and not taken back. */
   public long givenToken;
 
+  /** How often the client has called {@code tidemark.use_token}, or a pooler has for it. */
+  public long tokenReplacements;
+
   public long snapshot;
 
   /** The token of its last transaction in PostgreSQL, which may have shown it the time. */
@@ -100,6 +97,15 @@ public final class State {
   public Staleness stalenessAfterCommit;
   public Staleness stalenessAfterRollback;
   private String loginStaleness = "0";
+
+  /**
+   * {@code tidemark.reply_wait}: how long a write's confirmation may wait for this cache's log.
+   * While the log is on time, the role's reads then never wait for it, and each write takes its few
+   * milliseconds instead. It is off by default, since a write is promised to return as soon as it
+   * has committed. Turn it on for a role that both writes and reads a lot through one cache. See
+   * journal/holding-the-confirmation.md.
+   */
+  public long replyWaitNanos;
 
   /** As ReadyForQuery gives it. */
   public char status = 'I';
@@ -153,6 +159,7 @@ public final class State {
     State copy = new State(settings, staleness, clock);
     copy.token = token;
     copy.givenToken = givenToken;
+    copy.tokenReplacements = tokenReplacements;
     copy.snapshot = snapshot;
     copy.settledTs = settledTs;
     copy.mayHaveWritten = mayHaveWritten;
@@ -160,6 +167,7 @@ public final class State {
     copy.stalenessAfterCommit = stalenessAfterCommit;
     copy.stalenessAfterRollback = stalenessAfterRollback;
     copy.loginStaleness = loginStaleness;
+    copy.replyWaitNanos = replyWaitNanos;
     copy.status = status;
     copy.deferred = deferred;
     copy.postponed = postponed;
@@ -352,6 +360,7 @@ public final class State {
       case SNAPSHOT -> snapshot == NO_SNAPSHOT ? "" : Long.toString(snapshot);
       case SOURCE -> source;
       case Profile.LOGIN_STALENESS -> loginStaleness;
+      case Profile.REPLY_WAIT -> Durations.show(replyWaitNanos / Scheduler.MILLIS);
       default -> name.equals(STALENESS) ? staleness.text : null;
     };
   }
@@ -373,6 +382,8 @@ public final class State {
       setStaleness(value == null ? initial.staleness : Staleness.of(value), isLocal);
     } else if (name.equals(Profile.LOGIN_STALENESS) && value != null && equals(initial)) {
       loginStaleness = Staleness.of(name, value).text;
+    } else if (name.equals(Profile.REPLY_WAIT) && value != null && equals(initial)) {
+      replyWaitNanos = millisUpTo(MAX_REPLY_WAIT_MILLIS, name, value) * Scheduler.MILLIS;
     } else if (own(name) != null) {
       throw new SqlException("55P02", "parameter \"" + name + "\" cannot be changed");
     } else {
@@ -383,6 +394,19 @@ public final class State {
   public void resetOwn(State initial) {
     dropToken();
     setStaleness(initial.staleness, false);
+  }
+
+  /** Throws 22023 if a setting's value is no duration, or is too long. */
+  private static long millisUpTo(long limit, String setting, String value) {
+    try {
+      long millis = Durations.millis(value);
+      if (millis > limit) {
+        throw Durations.invalid("the most is " + Durations.show(limit));
+      }
+      return millis;
+    } catch (SqlException problem) {
+      throw invalidValue(setting, value, problem);
+    }
   }
 
   public static SqlException unrecognized(String name) {

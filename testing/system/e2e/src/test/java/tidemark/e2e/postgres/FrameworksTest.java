@@ -5,10 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.DriverManager;
-import java.sql.SQLException;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -16,17 +13,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tidemark.harness.Eventually;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.client.TokenDataSource;
+import tidemark.client.UserToken;
 import tidemark.harness.Programs;
 import tidemark.harness.Session;
-import tidemark.testkit.FreePorts;
-import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** Real programs, unchanged, through a far site. One that is not installed is skipped. */
 @SharesCluster
 class FrameworksTest {
   private static final Path RECIPES = Path.of("../../../clients/examples/recipes");
+
+  private static final String LONGEST_NAME =
+      "a name that is as long as PostgreSQL lets any application have!";
+  private static final String READ = "SELECT name FROM item WHERE id = 1";
 
   private static Fronted fronted;
 
@@ -44,7 +45,7 @@ class FrameworksTest {
             CREATE VIEW names AS SELECT name FROM item;
             SELECT lo_from_bytea(0, 'large');
             """);
-    fronted.awaitLocal("SELECT name FROM item WHERE id = 1");
+    fronted.awaitLocal(READ);
   }
 
   @AfterAll
@@ -53,18 +54,31 @@ class FrameworksTest {
   }
 
   private static Programs.Outcome run(int port, String... command) throws Exception {
+    return run(port, fronted.port(Fronted.FAR), command);
+  }
+
+  private static Programs.Outcome run(int port, int farPort, String... command) throws Exception {
     ProcessBuilder program = new ProcessBuilder(command).directory(RECIPES.toFile());
     program
         .environment()
         .putAll(
             Map.of(
-                "PGHOST", "127.0.0.1",
-                "PGPORT", Integer.toString(port),
-                "FAR_PORT", Integer.toString(fronted.port(Fronted.FAR)),
-                "PGDATABASE", "shop",
-                "PGUSER", "app",
-                "PGPASSWORD", "secret",
-                "PYTHONDONTWRITEBYTECODE", "1"));
+                "PGHOST",
+                "127.0.0.1",
+                "PGPORT",
+                Integer.toString(port),
+                "FAR_PORT",
+                Integer.toString(farPort),
+                "PGDATABASE",
+                "shop",
+                "PGUSER",
+                "app",
+                "PGPASSWORD",
+                "secret",
+                "POOLED",
+                farPort == fronted.port(Fronted.FAR) ? "" : "1",
+                "PYTHONDONTWRITEBYTECODE",
+                "1"));
     return Programs.run(program);
   }
 
@@ -81,71 +95,60 @@ class FrameworksTest {
         "node | -e | require.resolve('pg') | ../node/positions.test.js",
         "/usr/bin/python3 | -c | import psycopg_pool | ../python/positions_test.py"
       })
-  void aRecipeCarriesATokenToAnotherSite(String language, String flag, String probe, String script)
+  void aRecipeCarriesATokenToAnotherSiteEvenBehindPgBouncer(
+      String language, String flag, String probe, String script, @TempDir Path dir)
       throws Exception {
     int home = fronted.port("home-1");
     assumeTrue(run(home, "env", language, flag, probe).exitCode() == 0, "cannot run: " + probe);
     String output = run(home, (language + " " + script).split(" ")).requireSuccess();
     assertTrue(output.endsWith("passed\n"), output);
-  }
 
-  /** The recipes hand in a token in one transaction, for those that follow. */
-  @KnownBug(failsWith = "the token stayed on another connection")
-  void aRecipeCarriesATokenBehindPgBouncerInTransactionMode(@TempDir Path dir) throws Exception {
-    String read = "SELECT name FROM item WHERE id = 1";
-    int port = FreePorts.one();
-    Process bouncer = startPgBouncer(dir, port);
-    try (Session home =
-            new Session(Fronted.connect(fronted.port("home-1"), "shop", "app", "secret"));
-        Session user = behind(port);
-        Session other = behind(port)) {
-      other.jdbc().setAutoCommit(false);
-      for (int i = 0; i < 50; i++) {
-        fronted.awaitLocal(read);
-        fronted.cluster().fault("stall", "eu");
-        try {
-          long token = home.write("UPDATE item SET name = 'bounced %d' WHERE id = 1".formatted(i));
-          user.read("SELECT tidemark.use_token('%d')".formatted(token));
-          other.read("SELECT 1");
-          assertEquals("bounced " + i, user.read(read), "the token stayed on another connection");
-          other.jdbc().commit();
-        } finally {
-          fronted.cluster().fault("heal");
-        }
-      }
-    } finally {
-      Programs.kill(bouncer);
+    try (PgBouncer near = PgBouncer.start(dir, home);
+        PgBouncer far = PgBouncer.start(dir, fronted.port(Fronted.FAR))) {
+      output = run(near.port(), far.port(), (language + " " + script).split(" ")).requireSuccess();
+      assertTrue(output.endsWith("passed\n"), output);
     }
   }
 
-  private static Session behind(int port) throws SQLException {
-    String url =
-        "jdbc:postgresql://127.0.0.1:%d/shop?user=app&preferQueryMode=simple".formatted(port);
-    return new Session(DriverManager.getConnection(url));
+  @ParameterizedTest
+  @ValueSource(strings = {"", "shop", "the shop's front, \\ and back", LONGEST_NAME})
+  void behindPgBouncerATokenFollowsItsClientAndNoOther(String name, @TempDir Path dir)
+      throws Exception {
+    try (PgBouncer bouncer = PgBouncer.start(dir, fronted.port(Fronted.FAR));
+        RawClient user = new RawClient(bouncer.port(), "app", "application_name", name);
+        RawClient forger = new RawClient(bouncer.port(), "app", "application_name", name)) {
+      String shown = RawClient.valuesIn(user.run("SHOW application_name"));
+      forger.run("SELECT tidemark.use_token('999999999999999999')");
+      fronted.awaitCached(READ);
+      try (Gate gate = fronted.gate().holdLog()) {
+        String fresh = Names.fresh("bounced");
+        fronted.direct("UPDATE item SET name = '%s' WHERE id = 1".formatted(fresh));
+        user.run("SELECT tidemark.use_token('%d')".formatted(gate.seal()));
+        for (int i = 0; i < PgBouncer.SERVERS; i++) {
+          assertEquals("22023", RawClient.valuesIn(forger.run(READ)));
+          assertEquals(fresh, RawClient.valuesIn(user.run(READ)));
+        }
+      }
+      assertEquals(shown, RawClient.valuesIn(user.run("SHOW application_name")));
+    }
   }
 
-  private static Process startPgBouncer(Path dir, int port) throws Exception {
-    Path program = Programs.find("pgbouncer").orElse(Path.of("/usr/sbin/pgbouncer"));
-    assumeTrue(Files.isExecutable(program), "PgBouncer is not installed");
-    String settings =
-        """
-        [databases]
-        shop = host=127.0.0.1 port=%d user=app password=secret
-        [pgbouncer]
-        listen_addr = 127.0.0.1
-        listen_port = %d
-        unix_socket_dir =
-        auth_type = any
-        pool_mode = transaction
-        ignore_startup_parameters = extra_float_digits
-        """
-            .formatted(fronted.port(Fronted.FAR), port);
-    String user = System.getProperty("user.name").equals("root") ? "user = nobody" : "";
-    Path file = Files.writeString(dir.resolve("pgbouncer.ini"), settings + user);
-    Path log = dir.resolve("log");
-    Process bouncer = Programs.start(new ProcessBuilder(program.toString(), file.toString()), log);
-    Eventually.expect("PgBouncer", () -> Files.readString(log).contains("process up"));
-    return bouncer;
+  @Test
+  void behindPgBouncerTheJavaClientSavesWhatOthersHaveReadBeforeIt(@TempDir Path dir)
+      throws Exception {
+    try (PgBouncer bouncer = PgBouncer.start(dir, fronted.port(Fronted.FAR));
+        Session other = new Session(bouncer.source().getConnection());
+        Session writer = fronted.far()) {
+      long written = writer.write("UPDATE item SET name = 'shared' WHERE id = 1");
+      try (UserToken user = UserToken.open(null);
+          Session session = new Session(new TokenDataSource(bouncer.source()).getConnection())) {
+        for (int i = 0; i < PgBouncer.SERVERS; i++) {
+          other.read(READ);
+        }
+        assertEquals("shared", session.read(READ));
+        assertTrue(Long.parseLong(user.value()) >= written, user.value());
+      }
+    }
   }
 
   @Test

@@ -203,6 +203,22 @@ final class RawClient implements AutoCloseable {
     return lines;
   }
 
+  /** Like {@link #until}, but for the answers that have arrived whole. It does not wait. */
+  List<String> arrived() throws IOException {
+    List<String> lines = new ArrayList<>();
+    while (in.available() >= FramedMessage.HEADER_BYTES) {
+      in.mark(FramedMessage.HEADER_BYTES);
+      String type = Character.toString(in.read());
+      int bytes = 1 + in.readInt();
+      in.reset();
+      if (in.available() < bytes) {
+        break;
+      }
+      lines.addAll(until(type));
+    }
+    return lines;
+  }
+
   FramedMessage read() throws IOException {
     int type = in.read();
     if (type < 0) {
