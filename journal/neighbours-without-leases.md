@@ -44,6 +44,8 @@ We first meant to use the rivals that home names in its answers. But an answer i
 
 A cache now answers only after it has raised its floor, so the check that made reads wait after a pause has gone too.
 
+We had overlooked that the application at home now gets pages to serve. Our own booking example answered those with 404, which its test met only when a new cluster's relay could not yet vouch. It now serves them, and the test always asks for one.
+
 What is given up: a client that returns no cookie, and a commit after the response's head, have only the 2 s bound while a cache is late.
 
 ## Tests that changed

@@ -2,7 +2,7 @@
 
 /** @typedef {{id: number, name: string, free_rooms: number}} Inn */
 /** @typedef {{guest: string, name: string}} Stay */
-/** @typedef {{snapshot: string, source: string}} Label */
+/** @typedef {{snapshot: string?, source: string?}} Label */
 
 /** @param {string} text */
 function escaped(text) {
@@ -30,7 +30,7 @@ export function page({ inns, stays, label, stayId }) {
 </form>
 <h2>Your bookings</h2>
 ${items.length ? `<ul id="stays">${items.join('')}</ul>` : '<p>None yet.</p>'}
-<footer>Snapshot <span id="snapshot">${label.snapshot}</span>, answered by: ${label.source}</footer>`);
+<footer>Snapshot <span id="snapshot">${label.snapshot ?? ''}</span>, answered by: ${label.source ?? 'postgres'}</footer>`);
 }
 
 /**

@@ -1,6 +1,6 @@
 // A booking page that keeps its visitor's token in a cookie. Run one beside each site:
 //   PGPORT=<the site's SQL port> node booking/server.js <HTTP port>
-// With --direct it is connected straight to PostgreSQL, and takes the bookings that sites forward.
+// With --direct it is connected straight to PostgreSQL, and takes the requests that sites forward.
 import { randomUUID } from 'node:crypto';
 import { createServer } from 'node:http';
 import { text } from 'node:stream/consumers';
@@ -58,8 +58,8 @@ async function show(db, visitor) {
     [visitor.id],
   );
   const label = await db.query(
-    `SELECT current_setting('tidemark.snapshot') AS snapshot,
-            current_setting('tidemark.source') AS source`,
+    `SELECT current_setting('tidemark.snapshot', true) AS snapshot,
+            current_setting('tidemark.source', true) AS source`,
   );
   return {
     status: 200,
@@ -108,17 +108,18 @@ async function book(db, visitor, form) {
 }
 
 /**
- * @param {Visitor} visitor
- * @param {URLSearchParams} form
+ * At home it serves pages too, since a site that is behind sends its visitors there for a moment.
+ *
+ * @param {(db: pg.PoolClient) => Promise<Reply>} work
  * @returns {Promise<Reply>}
  */
-async function bookDirectly(visitor, form) {
+async function directly(work) {
   const db = await pool.connect();
   // A lost connection also fails the query, and an unheard error would end the process.
   const ignore = () => {};
   let hasFailed = true;
   try {
-    const reply = await book(db.on('error', ignore), visitor, form);
+    const reply = await work(db.on('error', ignore));
     hasFailed = false;
     return reply;
   } finally {
@@ -134,17 +135,15 @@ async function bookDirectly(visitor, form) {
 async function answer(request, visitor) {
   if (request.url?.split('?')[0] !== '/') return problem(404, 'There is no such page.');
   const posted = request.method === 'POST';
-  if (IS_DIRECT && !posted) return problem(404, 'Pages are served at the sites.');
   if (posted && !(Number(request.headers['content-length']) <= MAX_FORM_BYTES)) {
     return problem(413, 'The form is too large.');
   }
   const form = new URLSearchParams(posted ? await text(request) : '');
+  /** @param {pg.PoolClient} db */
+  const work = (db) => (posted ? book(db, visitor, form) : show(db, visitor));
   for (let attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
     try {
-      if (IS_DIRECT) return await bookDirectly(visitor, form);
-      return await withToken(pool, visitor, (db) =>
-        posted ? book(db, visitor, form) : show(db, visitor),
-      );
+      return await (IS_DIRECT ? directly(work) : withToken(pool, visitor, work));
     } catch (error) {
       const code = (error instanceof pg.DatabaseError && error.code) || '';
       if (code === '22023') {

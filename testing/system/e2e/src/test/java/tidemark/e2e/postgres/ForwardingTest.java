@@ -50,6 +50,7 @@ import tidemark.testkit.Postgres;
  */
 class ForwardingTest {
   private static final String COUNT = "SELECT n FROM tally";
+  private static final String HOME_COOKIE = "tidemark_home=1";
   private static final List<String> CACHES = List.of("eu-1", "eu-2");
   private static final AtomicInteger BROKEN_RUNS = new AtomicInteger();
   private static final List<String> ORDER_METHODS = new CopyOnWriteArrayList<>();
@@ -240,11 +241,14 @@ class ForwardingTest {
           send(port, "POST", "/", "inn=3&guest=Ada&stay=" + UUID.randomUUID());
 
       assertEquals(303, booked.statusCode());
-      HttpRequest next =
-          HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/"))
-              .header("Cookie", sendsHome(booked) ? "tidemark_home=1" : "a=b")
-              .build();
-      assertTrue(http.send(next, BodyHandlers.ofString()).body().contains("class=\"free\">0<"));
+      for (String cookie : List.of(sendsHome(booked) ? HOME_COOKIE : "a=b", HOME_COOKIE)) {
+        HttpRequest next =
+            HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/"))
+                .header("Cookie", cookie)
+                .build();
+        String page = http.send(next, BodyHandlers.ofString()).body();
+        assertTrue(page.contains("class=\"free\">0<"), cookie + " gives " + page);
+      }
     } finally {
       running.destroy();
       running.waitFor();
@@ -276,7 +280,7 @@ class ForwardingTest {
       assertEquals("site", send(port, "POST", "/search", "").body());
       HttpRequest sentHome =
           HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/"))
-              .header("Cookie", "a=b; tidemark_home=1")
+              .header("Cookie", "a=b; " + HOME_COOKIE)
               .build();
       assertEquals("home", http.send(sentHome, BodyHandlers.ofString()).body());
       HttpRequest longHead =
