@@ -36,7 +36,7 @@ Two more ways in turned up in reading, and were closed. A copy took over as soon
 
 ## What went wrong
 
-Without the slot's say, the order of the first looks decided between a promoted standby and a former primary that had been rewound to the same timeline, and the rewound one won. `butNotIfTheOtherHasBeenPromoted` caught it. The slot still orders those looks.
+Without the slot's say, the order of the first looks decided between a promoted standby and a former primary that had been rewound to the same timeline, and the rewound one won. `homeUsesAPromotedServerIfTheOneThatItKnowsHasLostItsSlot` caught it. The slot still orders those looks.
 
 Home sometimes makes the publication anew, and an upgrade does too, which loses the comment. A host that had been set aside would then have outranked the one in use. A node now carries the number over, and writes it back.
 

@@ -12,4 +12,4 @@
 
 **What is left** is [a cache that keeps running, and one that misses a move back](what-no-node-can-tell.md). Making those wait would stop the service whenever one region is down, which is what a second home is there to prevent.
 
-**Test.** `HomeChoiceTest.norDoesOneGoBackThatWasDownThroughTheMove` was an expected failure. In one run on real processes, the cache confirmed no write until the second home was back.
+**Test.** `HomeChoiceTest.aCacheThatWasDownThroughTheMoveDoesNotGoBackToTheAbandonedHome` was an expected failure. In one run on real processes, the cache confirmed no write until the second home was back.

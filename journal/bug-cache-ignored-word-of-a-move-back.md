@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `HomeChoiceTest.oneThatReachesOnlyTheSecondHearsOfTheMoveBackAndRemembersIt` failed before. We did not try this case on real processes.
+**Test.** `HomeChoiceTest.aCacheThatReachesOnlyTheSecondHomeHearsOfTheMoveBackAndRemembersIt` failed before. We did not try this case on real processes.

@@ -19,8 +19,8 @@ We thought of choosing the slot that has got further. But a restarted server's s
 
 **Still open.** A second tester paused the primary's postmaster for the first 7 s of home's start, and the copy took over as before, in two runs of two. After 3 s, a host that has not answered counts as down, and a host with the slot may
 replace one that is down, since that is how a disk that has moved to another machine looks. Refusing that would close the hole, and would make every such failover wait for an operator. We have not tried it.
-`SuccessionTest.norDoesOneWhosePrimaryAnswersOnlyAfterTheFirstLooks` is expected to fail.
+`SuccessionTest.aCopyWhosePrimaryAnswersOnlyAfterTheFirstLooksDoesNotTakeOver` is expected to fail.
 
-**Tests.** `SuccessionTest.norDoesOneThatAnswersFirstAsHomeStarts` and `ifHomeKnowsNeitherItUsesNoneUntilOneIsAStandby`. The tester's cases pass.
+**Tests.** `SuccessionTest.aCopyThatAnswersFirstAsHomeStartsDoesNotTakeOver` and `aHomeThatKnowsNeitherOfTwoPrimariesUsesNoneUntilOneIsAStandby`. The tester's cases pass.
 
 **Later.** A copy now takes over only when [an operator adopts it](adopting-a-primary.md).

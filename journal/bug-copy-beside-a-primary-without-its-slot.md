@@ -14,6 +14,6 @@ Keeping the one that `TIMELINES` names would mend this case and break its mirror
 
 **Not covered.** By reading, a copy that first answers after home's first looks, in the moment before home has made a new slot, would still win. We did not try that.
 
-**Tests.** `SuccessionTest.soItDoesIfTheOneThatItKnowsHasLostItsSlot` and `butNotIfTheOtherHasBeenPromoted`. The tester's case passes.
+**Tests.** `SuccessionTest.homeUsesNeitherOfTwoPrimariesIfTheOneThatItKnowsHasLostItsSlot` and `homeUsesAPromotedServerIfTheOneThatItKnowsHasLostItsSlot`. The tester's case passes.
 
 **Later.** A copy now takes over only when [an operator adopts it](adopting-a-primary.md).

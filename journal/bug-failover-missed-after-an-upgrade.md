@@ -8,4 +8,4 @@
 
 **Fix.** A reign of another system than the recorded one is news if it follows that of the host in use. An old word cannot pass that test, since it is of the old system. It costs nothing.
 
-**Test.** `PrimaryChoiceTest.soDoesOneThatKnewTheSuccessorBeforeAnUpgrade` failed before.
+**Test.** `PrimaryChoiceTest.aHomeNodeThatKnewTheSuccessorBeforeAnUpgradeLearnsOfTheFailoverFromAnother` failed before.

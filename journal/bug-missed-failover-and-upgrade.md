@@ -17,4 +17,4 @@ We thought of counting each upgrade as an adoption. But a server that was only i
 
 A tester of this fix found [a way round both rules](bug-successor-set-aside.md).
 
-**Tests.** In `PrimaryChoiceTest`, `oneThatMissedTheSuccessorsUpgradeTooLearnsFromACache` and `untilThenItUsesNeitherIfItSeesThatHomeHasUsedBoth` failed before. The tester's script passed in its one run with the fix.
+**Tests.** In `PrimaryChoiceTest`, `aHomeNodeThatMissedTheSuccessorsUpgradeTooLearnsFromACache` and `untilThenItUsesNeitherIfItSeesThatHomeHasUsedBoth` failed before. The tester's script passed in its one run with the fix.

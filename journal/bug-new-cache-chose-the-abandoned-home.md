@@ -10,6 +10,6 @@
 
 **Cost.** If the second home is down, no cache is running and none has its disk, the caches wait. Their log says so, and to start without `second-home` if that has not taken over.
 
-**Test.** `HomeChoiceTest.oneThatKnowsNothingDoesNotGoBackToAnAbandonedHome` failed before.
+**Test.** `HomeChoiceTest.aCacheThatKnowsNothingDoesNotGoBackToAnAbandonedHome` failed before.
 
 [Two cases remain](what-no-node-can-tell.md) that look just like an ordinary outage.

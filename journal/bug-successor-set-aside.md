@@ -22,5 +22,5 @@ Its file was then the mirror image of a correct node's, and the successor's syst
 
 While only the former primary is within reach and nobody can tell the node more, it is used, as it is [after any failover that was never seen](what-no-node-can-tell.md).
 
-**Tests.** In `PrimaryChoiceTest`, `itLearnsThatEvenIfItHasUsedTheFormerPrimaryMeanwhile`, `orHasSetTheSuccessorAside` and `itUsesNeitherOnceHomeHasUsedTheOneThatItSetAside` failed before.
+**Tests.** In `PrimaryChoiceTest`, `aHomeNodeLearnsOfAFailoverEvenIfItHasUsedTheFormerPrimaryMeanwhile`, `aHomeNodeLearnsOfAFailoverEvenIfItHasSetTheSuccessorAside` and `itUsesNeitherOnceHomeHasUsedTheOneThatItSetAside` failed before.
 `itsMistakeMovesNoNodeThatHasKnownOnlyTheSuccessor` holds the other direction. In one run of the tester's script with the fix, none of 51 writes after the successor's return went to the former primary.

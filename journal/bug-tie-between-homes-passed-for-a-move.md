@@ -15,4 +15,4 @@
 
 **Cost.** The `HOMES` file has a new phrase, `tied with`. Older files are read as before.
 
-**Tests.** In `HomeChoiceTest`, `norDoRestartsAfterIt` and `norDoesACacheThatCanTellOnlyTheFirstOfIt` failed before. `aCacheThatMissedTheAdoptionAfterATrialStopsNoOther` guards against an old tie on a disk. Both of the tester's cases now confirm no write at the trial server.
+**Tests.** In `HomeChoiceTest`, `restartsAfterATrialPromotionMoveNoCache` and `aCacheThatCanTellOnlyTheFirstHomeOfATrialPromotionMovesNoOther` failed before. `aCacheThatMissedTheAdoptionAfterATrialStopsNoOther` guards against an old tie on a disk. Both of the tester's cases now confirm no write at the trial server.

@@ -23,6 +23,6 @@ A home's answer now says whether it reaches its primary at this moment, and whet
 **What is left.** A trial still moves the caches if one of them cannot reach the first primary for 2 s at that time. That is just what the loss of the region looks like. Moving only on an adoption would close it, but the manual promises a move on the promotion alone.
 
 **Tests.** In `HomeChoiceTest`, `aTrialPromotionOfTheSecondHomeMovesNoCache` and `afterAFailedFenceItUsesNeitherUntilTheSecondIsAdopted` failed before. The first was an expected failure that asked for the first home to be used, which would lose writes after a failed fence.
-`norDoesOneWhileTheFirstIsOutOfReach` is expected to fail. On real processes we ran a trial, a failed fence and a fence of PostgreSQL alone once each, and no confirmed write was lost.
+`aTrialPromotionWhileTheFirstHomeIsOutOfReachMovesNoCache` is expected to fail. On real processes we ran a trial, a failed fence and a fence of PostgreSQL alone once each, and no confirmed write was lost.
 
 **Later.** Caches now [move only on an adoption](the-record-of-servers.md#two-homes).

@@ -8,9 +8,9 @@ That is why each is an assumption in the manual, which the operator has to keep.
 | A standby that is unlisted, or out of reach, is promoted while the primary runs. | That standby is merely down. The primary sees its stream end in both. | `FormerPrimaryTest.isNotUsedWhenItsSuccessorWasNeverInReach` |
 | The primary's address moves to a promoted standby, just after home has last dialled it. | It has not moved. Dialling before each reply would cost a login for each write, and still leave the time between the two. | `FormerPrimaryTest.isNotUsedForAMomentAfterItsAddressHasMoved` |
 | Both replicas of the built-in database that had a commit get their earlier folders back, and no other node saw it. | They were stopped when those folders were copied. No byte anywhere shows the commit. | `ClusterIdentityTest.aCommitThatNoOtherNodeSawOutlivesBothOfItsDisksBeingSetBack` |
-| A running cache reaches only the unfenced first home through a move to the second, and no other cache has told that. | The second home is merely down. | `HomeChoiceTest.norDoesOneStayThatCannotReachTheSecond` |
-| A cache that has missed a move back reaches only the unfenced second home. | The first region is lost. | `HomeChoiceTest.norDoesOneThatMissedTheMoveBackUseTheSecond` |
-| A second home's standby is promoted as a trial, while the first home is out of reach. | The first region is lost, and the manual promises the move. | `HomeChoiceTest.norDoesOneWhileTheFirstIsOutOfReach` |
+| A running cache reaches only the unfenced first home through a move to the second, and no other cache has told that. | The second home is merely down. | `HomeChoiceTest.aCacheThatCannotReachTheSecondHomeDoesNotStayWithTheAbandonedOne` |
+| A cache that has missed a move back reaches only the unfenced second home. | The first region is lost. | `HomeChoiceTest.aCacheThatMissedTheMoveBackDoesNotUseTheSecondHome` |
+| A second home's standby is promoted as a trial, while the first home is out of reach. | The first region is lost, and the manual promises the move. | `HomeChoiceTest.aTrialPromotionWhileTheFirstHomeIsOutOfReachMovesNoCache` |
 | A primary is adopted, and then a standby that has not replayed that is promoted, with no home node watching in between. | The standby is promoted first, and the adoption is made to set it aside. Both leave a later timeline with an earlier adoption, and a timeline's history has no times. | `PrimaryChoiceTest.norNeedOneThatNoNodeSawBetweenTheAdoptionAndItsPromotion` |
 
 The first and the fourth could be closed by refusing all writes whenever a listed standby or the second home is down. A standby would then lower availability instead of raising it, and an unlisted one would still get through.

@@ -93,26 +93,26 @@ class HomeChoiceTest {
   }
 
   @Test
-  void oneThatKnowsNothingDoesNotGoBackToAnAbandonedHome() {
+  void aCacheThatKnowsNothingDoesNotGoBackToAnAbandonedHome() {
     moveAndThenLoseAllButTheFirst();
     assertFalse(usesFirst(world.start("eu-2", "eu")));
   }
 
   @Test
-  void itJoinsTheCachesThatUseTheFirst() {
+  void aNewCacheJoinsThoseThatUseTheFirstHome() {
     second.kill();
     assertTrue(usesFirst(world.start("eu-2", "eu")));
   }
 
   @Test
-  void norDoesOneGoBackThatWasDownThroughTheMove() {
+  void aCacheThatWasDownThroughTheMoveDoesNotGoBackToTheAbandonedHome() {
     cache.kill();
     moveAndThenLoseAllButTheFirst();
     assertFalse(usesFirst(world.start("eu-1", "eu")), "it uses the abandoned home");
   }
 
   @KnownBug(failsWith = "it uses the abandoned home")
-  void norDoesOneStayThatCannotReachTheSecond() {
+  void aCacheThatCannotReachTheSecondHomeDoesNotStayWithTheAbandonedOne() {
     second.kill();
     promoted = adopted(50);
     world.runFor(20 * SECONDS);
@@ -120,7 +120,7 @@ class HomeChoiceTest {
   }
 
   @KnownBug(failsWith = "it uses the abandoned home")
-  void norDoesOneThatMissedTheMoveBackUseTheSecond() {
+  void aCacheThatMissedTheMoveBackDoesNotUseTheSecondHome() {
     first.kill();
     promoted = adopted(50);
     assertTrue(comesToUse(running, second));
@@ -151,7 +151,7 @@ class HomeChoiceTest {
   }
 
   @Test
-  void norDoesOneWhileTheFirstIsOutOfReach() {
+  void aTrialPromotionWhileTheFirstHomeIsOutOfReachMovesNoCache() {
     first.kill();
     promoted = PROMOTED;
     assertFalse(comesToUse(running, second), "it has left the home that is in use");
@@ -159,7 +159,7 @@ class HomeChoiceTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void norDoRestartsAfterIt(boolean doesTheFirstRemember) {
+  void restartsAfterATrialPromotionMoveNoCache(boolean doesTheFirstRemember) {
     promoted = PROMOTED;
     world.runFor(10 * SECONDS);
     cache.kill();
@@ -180,7 +180,7 @@ class HomeChoiceTest {
   }
 
   @Test
-  void norDoesACacheThatCanTellOnlyTheFirstOfIt() {
+  void aCacheThatCanTellOnlyTheFirstHomeOfATrialPromotionMovesNoOther() {
     promoted = PROMOTED;
     world.runFor(2 * SECONDS);
     world.links().cut((from, to) -> from.equals(cache.self()) && to.equals(second.self()));
@@ -207,7 +207,7 @@ class HomeChoiceTest {
   }
 
   @Test
-  void oneThatReachesOnlyTheSecondHearsOfTheMoveBackAndRemembersIt() {
+  void aCacheThatReachesOnlyTheSecondHomeHearsOfTheMoveBackAndRemembersIt() {
     first.kill();
     promoted = adopted(50);
     assertTrue(comesToUse(running, second));
@@ -272,7 +272,7 @@ class HomeChoiceTest {
   }
 
   @Test
-  void itMovesIfOnlyThePrimaryIsFencedAndNotItsHomeNodes() {
+  void aCacheMovesIfOnlyThePrimaryIsFencedAndNotItsHomeNodes() {
     original = null;
     promoted = adopted(50);
     assertTrue(comesToUse(running, second));

@@ -66,7 +66,7 @@ class MembershipTest {
   }
 
   @Test
-  void soItDoesIfItsUrlSharesAHostAndThePromotionIsSeen() throws IOException {
+  void aNodeWhoseUrlSharesAHostRefusesACopyIfThePromotionIsSeen() throws IOException {
     start(B, STAGING);
     choice.onLook(B, Role.STANDBY);
     choice.onLook(STAGING, Role.STANDBY);

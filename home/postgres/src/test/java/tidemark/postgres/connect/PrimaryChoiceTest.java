@@ -153,7 +153,7 @@ class PrimaryChoiceTest {
 
   @ParameterizedTest
   @CsvSource({"false", "true"})
-  void butAPrimaryThatAnAdoptionHasSetAsideStaysSo(boolean isKnown) throws IOException {
+  void aPrimaryThatAnAdoptionHasSetAsideStaysSo(boolean isKnown) throws IOException {
     Reign reign = new Reign(1, 2);
     Primary abandoned = new Primary("b", reign, true, isKnown ? null : seat(B, "b", reign));
     if (isKnown) {
@@ -192,7 +192,7 @@ class PrimaryChoiceTest {
   /** It shows just what a primary does that the adoption was made to set aside. */
   @ParameterizedTest
   @CsvSource({"false", "true"})
-  void ifNoNodeSawThatPromotionNeitherIsUsedUntilTheNextAdoption(boolean hasSeat)
+  void afterAPromotionThatNoNodeSawNeitherServerIsUsedUntilTheNextAdoption(boolean hasSeat)
       throws IOException {
     seeWithSlot(A, "a", 1, 1);
     choice.onLook(B, Role.STANDBY);
@@ -263,14 +263,14 @@ class PrimaryChoiceTest {
   }
 
   @Test
-  void norDoesOneThatAnswersFirstAsHomeStarts() throws IOException {
+  void aCopyThatAnswersFirstAsHomeStartsDoesNotTakeOver() throws IOException {
     seeWithSlot(A, "a", 1, 1);
     restartAndSeeACopyFirst(1);
     assertUsed(A);
   }
 
   @Test
-  void norDoesOneWhosePrimaryAnswersOnlyAfterTheFirstLooks() throws IOException {
+  void aCopyWhosePrimaryAnswersOnlyAfterTheFirstLooksDoesNotTakeOver() throws IOException {
     seeWithSlot(A, "a", 1, 1);
     restart();
     choice.beginFirstLooks();
@@ -282,7 +282,7 @@ class PrimaryChoiceTest {
   }
 
   @Test
-  void ifHomeKnowsNeitherItUsesNoneUntilOneIsAStandby() throws IOException {
+  void aHomeThatKnowsNeitherOfTwoPrimariesUsesNoneUntilOneIsAStandby() throws IOException {
     for (int starts = 0; starts < 2; starts++) {
       restartAndSeeACopyFirst(1);
       assertFalse(choice.allows(A) || choice.allows(B));
@@ -307,7 +307,7 @@ class PrimaryChoiceTest {
   }
 
   @Test
-  void soItDoesIfTheOneThatItKnowsHasLostItsSlot() throws IOException {
+  void homeUsesNeitherOfTwoPrimariesIfTheOneThatItKnowsHasLostItsSlot() throws IOException {
     seeWithSlot(A, "a", 1, 1);
     for (int starts = 0; starts < 2; starts++) {
       restartAndSeeTheSlotOnlyOnB(1, 1);
@@ -321,7 +321,8 @@ class PrimaryChoiceTest {
   /** With the later timeline too, the former primary has been rewound. */
   @ParameterizedTest
   @CsvSource({"1", "2"})
-  void butNotIfTheOtherHasBeenPromoted(long timelineOfA) throws IOException {
+  void homeUsesAPromotedServerIfTheOneThatItKnowsHasLostItsSlot(long timelineOfA)
+      throws IOException {
     seeWithSlot(A, "a", 1, 1);
     restartAndSeeTheSlotOnlyOnB(timelineOfA, 2);
     assertUsed(B);
@@ -382,7 +383,8 @@ class PrimaryChoiceTest {
 
   @ParameterizedTest
   @CsvSource({"1", "2", "5"})
-  void soDoesOneThatKnewTheSuccessorBeforeAnUpgrade(long oldTimeline) throws IOException {
+  void aHomeNodeThatKnewTheSuccessorBeforeAnUpgradeLearnsOfTheFailoverFromAnother(long oldTimeline)
+      throws IOException {
     see(B, "b", 1, oldTimeline);
     see(A, "a", 1, oldTimeline + 1);
     choice.onLook(B, Role.STANDBY);
@@ -416,7 +418,8 @@ class PrimaryChoiceTest {
 
   @ParameterizedTest
   @CsvSource({"false", "true"})
-  void oneThatMissedTheSuccessorsUpgradeTooLearnsFromACache(boolean knewB) throws IOException {
+  void aHomeNodeThatMissedTheSuccessorsUpgradeTooLearnsFromACache(boolean knewB)
+      throws IOException {
     String known = missAFailoverAndAnUpgrade(knewB);
     String stale = failovers.text();
     seeWithSlot(A, "a-again", 1, 2);
@@ -437,7 +440,8 @@ class PrimaryChoiceTest {
 
   @ParameterizedTest
   @CsvSource({"false, upgraded", "false, restarted", "true, upgraded"})
-  void orFromTheSuccessorItself(boolean knewB, String server) throws IOException {
+  void aHomeNodeThatMissedTheSuccessorsUpgradeLearnsFromTheSuccessorItself(
+      boolean knewB, String server) throws IOException {
     String known = missAFailoverAndAnUpgrade(knewB);
     choice.beginFirstLooks();
     choice.onPrimary(A, former("a-again"));
@@ -447,7 +451,7 @@ class PrimaryChoiceTest {
   }
 
   @Test
-  void itLearnsThatEvenIfItHasUsedTheFormerPrimaryMeanwhile() throws IOException {
+  void aHomeNodeLearnsOfAFailoverEvenIfItHasUsedTheFormerPrimaryMeanwhile() throws IOException {
     String known = missAFailoverAndAnUpgrade(false);
     choice.onPrimary(A, former("a-again"));
     choice.onPrimary(B, upgraded(known, "restarted"));
@@ -467,7 +471,7 @@ class PrimaryChoiceTest {
 
   @ParameterizedTest
   @CsvSource({"false", "true"})
-  void orHasSetTheSuccessorAside(boolean knewB) throws IOException {
+  void aHomeNodeLearnsOfAFailoverEvenIfItHasSetTheSuccessorAside(boolean knewB) throws IOException {
     String known = missAFailoverAndAnUpgrade(knewB);
     String mistaken = setTheSuccessorAside();
     failovers.add(known);

@@ -27,7 +27,7 @@ class CriteriaTest {
           WITH due AS (SELECT id FROM job WHERE rank = 1) SELECT * FROM due | id rank    | true
           SELECT * FROM due_jobs                                         | id tries rank | false
           """)
-  void itFindsTheColumnsThatChooseOrSortRows(String sql, String expected, boolean isAbridged) {
+  void theColumnsThatChooseOrSortRowsAreFound(String sql, String expected, boolean isAbridged) {
     MemoryTables tables = new MemoryTables();
     tables.execute("CREATE TABLE job (id int PRIMARY KEY, tries int, rank int)");
     Table table = tables.catalog().requireTable("job");

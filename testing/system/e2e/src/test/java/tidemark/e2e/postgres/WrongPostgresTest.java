@@ -50,8 +50,8 @@ class WrongPostgresTest {
   }
 
   @Test
-  void norDoesOneThatStartsWhileTheOthersAreDownThoughTheCacheHasRestarted(@TempDir Path dir)
-      throws Exception {
+  void aWrongNodeThatStartsWhileTheOthersAreDownRunsNothingThoughTheCacheHasRestarted(
+      @TempDir Path dir) throws Exception {
     try (Postgres real = Postgres.startLogical(Postgres.versions().getLast());
         Postgres staging = Postgres.startLogical(Postgres.versions().getLast());
         Machines machines = new Machines(dir, "db-1", "db-2", "eu-1")) {
