@@ -60,6 +60,7 @@ model, which had not written the code in question.
 - [Lost commits that no node can tell from an ordinary day](what-no-node-can-tell.md)
 - [Cancelling and terminating by the process id of a login](signals-by-a-logins-id.md)
 - [A range of timestamps for each history of the built-in database](ranges-of-timestamps.md)
+- [A chain of marks: no cache mixes the two logs of a resumed home](a-chain-of-marks.md)
 - [Whose fault a known issue is](whose-fault-it-is.md)
 - [Permits: how home knows that a site still wants a statement](permits.md)
 - [Keeping transactions in the site](transactions-in-the-site.md)

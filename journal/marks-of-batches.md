@@ -58,3 +58,5 @@ Not for the old log. A cache with a young proof has the same memory, clocks and 
 A chain of marks would miss the rows and results that a cache fetches. So we tried one rule for all of them: once a mark that has stood for 100 ms is followed by another, the cache serves nothing until home has vouched for it. That made the test above pass.
 
 It also failed ten others. Every relay that dies, and every split or stall of a site, leaves such a pause, and the site then stopped serving where it is promised to go on (`MembershipTest.theDutyMovesWithinASecondAndNobodyLosesProof`). By reading, so would the first write after any quiet 100 ms. A cache cannot tell those pauses from a resume without a round trip, so we undid it. A longer pause would spare the quiet mirror, but not the relay's death, whose silence of half a second is about as long as a quick resume.
+
+**Later.** [The chain](a-chain-of-marks.md) has been built, and that test passes.

@@ -32,6 +32,7 @@ import tidemark.origin.Epochs;
 import tidemark.origin.History;
 import tidemark.origin.LogMark;
 import tidemark.origin.Testimony;
+import tidemark.protocol.Chain;
 
 /** The bytes of a {@link FeedMessage}. */
 final class FeedCodec {
@@ -98,6 +99,7 @@ final class FeedCodec {
         m.epochs().writeTo(out.int8(PIECE));
         out.int8(m.partition()).varLong(m.requestId());
         m.frame().writeTo(out);
+        Chain.write(m.links(), m.frame().afterTs(), out);
         out.bool(m.isToSoleRelay());
       }
       case NoPiece m -> {
@@ -169,9 +171,7 @@ final class FeedCodec {
       case JOIN_REQUEST -> new JoinRequest(Testimony.readFrom(in));
       case JOINED -> new Joined(in.varLong(), in.bytes(), History.readFrom(in));
       case FETCH -> readFetch(in);
-      case PIECE ->
-          new Piece(
-              Epochs.readFrom(in), readPartition(in), in.varLong(), Frame.readFrom(in), in.bool());
+      case PIECE -> readPiece(in);
       case NO_PIECE -> new NoPiece(in.uuid(), readPartition(in), in.varLong(), in.oneOf(REASONS));
       case HEARTBEAT ->
           new Heartbeat(
@@ -203,6 +203,15 @@ final class FeedCodec {
       throw ByteReader.malformed();
     }
     return fetch;
+  }
+
+  private static Piece readPiece(ByteReader in) {
+    Epochs epochs = Epochs.readFrom(in);
+    int partition = readPartition(in);
+    long requestId = in.varLong();
+    Frame frame = Frame.readFrom(in);
+    return new Piece(
+        epochs, partition, requestId, frame, Chain.read(frame.afterTs(), in), in.bool());
   }
 
   private static int readPartition(ByteReader in) {

@@ -9,6 +9,7 @@ import tidemark.origin.Epochs;
 import tidemark.origin.History;
 import tidemark.origin.LogMark;
 import tidemark.origin.Testimony;
+import tidemark.protocol.Chain;
 
 /** What the two ends of the log, and the caches of a site, say to each other. */
 sealed interface FeedMessage {
@@ -71,10 +72,16 @@ sealed interface FeedMessage {
    * @param isToSoleRelay whether home vouches that any proof below the frame's end which is still
    *     good in the site has come through the relay that it sent this to
    */
-  record Piece(Epochs epochs, int partition, long requestId, Frame frame, boolean isToSoleRelay)
+  record Piece(
+      Epochs epochs,
+      int partition,
+      long requestId,
+      Frame frame,
+      List<Chain.Link> links,
+      boolean isToSoleRelay)
       implements FeedMessage {
-    Piece(Epochs epochs, int partition, long requestId, Frame frame) {
-      this(epochs, partition, requestId, frame, false);
+    Piece(Epochs epochs, int partition, long requestId, Frame frame, List<Chain.Link> links) {
+      this(epochs, partition, requestId, frame, links, false);
     }
   }
 

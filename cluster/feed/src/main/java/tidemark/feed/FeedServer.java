@@ -1,10 +1,8 @@
 package tidemark.feed;
 
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -30,8 +28,8 @@ import tidemark.net.Peer;
 import tidemark.origin.CommitLog;
 import tidemark.origin.Epochs;
 import tidemark.origin.History;
-import tidemark.origin.LogMark;
 import tidemark.origin.Testimony;
+import tidemark.protocol.Chain;
 
 /**
  * Home's end of the log, on every database replica. It answers probes, streams new frames to the
@@ -41,7 +39,6 @@ import tidemark.origin.Testimony;
 public final class FeedServer {
   private static final Logger LOG = LoggerFactory.getLogger(FeedServer.class);
   private static final int MAX_PROOFS_UNDER_WAY = 4096;
-  private static final int RECENT_MARKS = 8192;
   private static final int UNPROVED_BYTES = 256 << 10;
 
   /** A cache that has missed more tenures than this cannot go on with what it has in memory. */
@@ -54,8 +51,8 @@ public final class FeedServer {
   private final Outbox outbox;
   private final Map<String, FeedFault> faults = new HashMap<>();
 
-  /** They spare nearly all probes a look at the disk. */
-  final SequencedSet<LogMark> recentMarks = new LinkedHashSet<>();
+  /** It also spares nearly all probes a look at the disk. */
+  final Chain chain;
 
   private final Leases leases;
   private final LogShaper shaper;
@@ -77,6 +74,7 @@ public final class FeedServer {
       FeedLimits limits) {
     this.scheduler = scheduler;
     this.database = database;
+    chain = Chain.following(database);
     outbox = new Outbox(network);
     leases = new Leases(scheduler);
     shaper = new LogShaper(scheduler, network, database, metrics, limits);
@@ -85,21 +83,35 @@ public final class FeedServer {
     LargePieces large = new LargePieces(scheduler, network, limits.pieceBytes());
     live =
         new LiveStream(
-            scheduler, network, outbox, leases, shaper, departures, large, this::fault, metrics);
+            scheduler,
+            network,
+            outbox,
+            leases,
+            shaper,
+            departures,
+            large,
+            chain,
+            this::fault,
+            metrics);
     log =
         new LogServer(
-            scheduler, database, outbox, shaper, departures, large, this::fault, metrics, limits);
+            scheduler,
+            database,
+            outbox,
+            shaper,
+            departures,
+            large,
+            chain,
+            this::fault,
+            metrics,
+            limits);
     metrics.gauge(
         "tidemark_log_relays",
         "Relays to which this home node streams the log.",
         () -> leases.streaming().size());
     network.listen(Network.Service.FEED, this::onMessage);
     database.follow(this::onFrame);
-    database.atEachBreak(
-        () -> {
-          recentMarks.clear();
-          log.forget();
-        });
+    database.atEachBreak(log::forget);
   }
 
   /**
@@ -136,10 +148,6 @@ public final class FeedServer {
   private void onFrame(Frame frame) {
     History history = database.history();
     if (history != null && frame.closedTs() > frame.afterTs()) {
-      recentMarks.add(history.epochs().mark());
-      if (recentMarks.size() > RECENT_MARKS) {
-        recentMarks.removeFirst();
-      }
       bytesSinceProof += frame.encoded().length;
       Frame trimmed = shaper.admit(frame);
       log.remember(history.id(), trimmed);
@@ -226,7 +234,7 @@ public final class FeedServer {
         || probe.marks().stream()
             .anyMatch(
                 mark ->
-                    !recentMarks.contains(mark)
+                    !chain.has(mark)
                         && epochs.has(mark.epoch(), mark.ts())
                         && database.lacks(mark));
   }

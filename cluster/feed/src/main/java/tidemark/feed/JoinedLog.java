@@ -177,7 +177,7 @@ final class JoinedLog {
   void onPiece(Piece piece) {
     Frame frame = piece.frame();
     Track track = track(piece.partition());
-    if (track == null || !branch.admits(piece.epochs(), frame.closedTs())) {
+    if (track == null || !branch.admits(piece.epochs(), frame.closedTs(), piece.links())) {
       return;
     }
     track.frames.add(frame);
@@ -229,7 +229,12 @@ final class JoinedLog {
   }
 
   private Piece piece(int partition, long requestId, Frame frame) {
-    return new Piece(branch.epochs().last(Branch.TOLD_EPOCHS), partition, requestId, frame);
+    return new Piece(
+        branch.epochs().last(Branch.TOLD_EPOCHS),
+        partition,
+        requestId,
+        frame,
+        branch.linksOf(frame.afterTs(), frame.closedTs()));
   }
 
   private @Nullable Track track(int partition) {

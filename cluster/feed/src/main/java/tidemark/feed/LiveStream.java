@@ -18,6 +18,7 @@ import tidemark.net.Peer;
 import tidemark.origin.Epochs;
 import tidemark.origin.History;
 import tidemark.protocol.Branch;
+import tidemark.protocol.Chain;
 
 /**
  * Sends new frames to each site's relay: at once when idle, and joined together under load.
@@ -52,6 +53,7 @@ final class LiveStream {
   private final LogShaper shaper;
   private final Departures<LogServer.Sent> departures;
   private final LargePieces large;
+  private final Chain chain;
   private final Function<String, FeedFault> faults;
   private final LongAdder sentBytes;
   private final Map<String, SiteStream> streams = new LinkedHashMap<>();
@@ -67,6 +69,7 @@ final class LiveStream {
       LogShaper shaper,
       Departures<LogServer.Sent> departures,
       LargePieces large,
+      Chain chain,
       Function<String, FeedFault> faults,
       Metrics metrics) {
     this.scheduler = scheduler;
@@ -77,6 +80,7 @@ final class LiveStream {
     this.shaper = shaper;
     this.departures = departures;
     this.large = large;
+    this.chain = chain;
     this.faults = faults;
     sentBytes = LogServer.sentBytes(metrics, "live");
   }
@@ -100,7 +104,13 @@ final class LiveStream {
   private byte[] messageOf(Epochs epochs, Frame frame, boolean isToSoleRelay) {
     if (packed == null || !packed.frame.equals(frame) || packed.isToSoleRelay != isToSoleRelay) {
       Piece piece =
-          new Piece(epochs, FeedMessage.WHOLE_LOG, FeedMessage.PUSHED, frame, isToSoleRelay);
+          new Piece(
+              epochs,
+              FeedMessage.WHOLE_LOG,
+              FeedMessage.PUSHED,
+              frame,
+              chain.linksOf(frame.afterTs(), frame.closedTs()),
+              isToSoleRelay);
       packed = new Packed(frame, isToSoleRelay, FeedCodec.encodeCompressed(piece));
     }
     // The network tells messages apart by their arrays, and one site may have its own taken back.

@@ -23,6 +23,7 @@ import tidemark.net.Peer;
 import tidemark.origin.CommitLog;
 import tidemark.origin.History;
 import tidemark.protocol.Branch;
+import tidemark.protocol.Chain;
 import tidemark.protocol.Floor;
 
 /** Answers fetches at home, from memory if it can and otherwise from the database's log. */
@@ -53,6 +54,7 @@ final class LogServer {
   private final Departures<Sent> departures;
   private final Function<String, FeedFault> faults;
   private final LargePieces large;
+  private final Chain chain;
   private final int pieceBytes;
   private final RecentFrames backlog;
   private final LongAdder catchUpBytes;
@@ -67,6 +69,7 @@ final class LogServer {
       LogShaper shaper,
       Departures<Sent> departures,
       LargePieces large,
+      Chain chain,
       Function<String, FeedFault> faults,
       Metrics metrics,
       FeedLimits limits) {
@@ -76,6 +79,7 @@ final class LogServer {
     this.shaper = shaper;
     this.departures = departures;
     this.large = large;
+    this.chain = chain;
     this.faults = faults;
     pieceBytes = limits.pieceBytes();
     backlog = new RecentFrames(limits.homeBacklogBytes());
@@ -203,7 +207,8 @@ final class LogServer {
                 history.epochs().last(Branch.TOLD_EPOCHS),
                 fetch.partition(),
                 fetch.requestId(),
-                shaped));
+                shaped,
+                chain.linksOf(shaped.afterTs(), shaped.closedTs())));
     (wholeLog ? catchUpBytes : repairBytes).add(message.length);
     outbox.sendReliably(to, message);
     if (wholeLog) {

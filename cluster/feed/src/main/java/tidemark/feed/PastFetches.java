@@ -67,7 +67,7 @@ final class PastFetches {
 
   private static boolean answers(Piece piece, Request request) {
     Fetch fetch = request.fetch;
-    return request.branch.admits(piece.epochs(), piece.frame().closedTs())
+    return request.branch.admits(piece.epochs(), piece.frame().closedTs(), piece.links())
         && piece.partition() == fetch.partition()
         && piece.frame().afterTs() <= fetch.afterTs()
         && piece.frame().closedTs() > fetch.afterTs();

@@ -491,7 +491,8 @@ public final class SiteFeed implements Feed, SiteRelay {
       if (!children.isEmpty()) {
         // Home's word about the relay is for this node alone.
         Piece passed =
-            new Piece(piece.epochs(), piece.partition(), piece.requestId(), piece.frame());
+            new Piece(
+                piece.epochs(), piece.partition(), piece.requestId(), piece.frame(), piece.links());
         byte[] message = FeedCodec.encode(passed);
         children.forEach(child -> outbox.sendLive(child, message));
       }

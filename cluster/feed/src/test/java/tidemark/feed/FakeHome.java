@@ -121,7 +121,7 @@ final class FakeHome {
     records.get(epoch()).tailMap(snapshotTs, false).clear();
     confirmed.values().removeIf(ts -> ts > snapshotTs);
     history = history.reaching(marks.get(snapshotTs));
-    replicas.forEach(each -> each.server.recentMarks.removeIf(mark -> mark.ts() > snapshotTs));
+    replicas.forEach(each -> each.server.chain.forgetAfter(snapshotTs));
     marks.keySet().removeIf(ts -> ts > snapshotTs);
   }
 

@@ -17,7 +17,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.log.RowChange;
 import tidemark.net.Network.Lane;
 import tidemark.net.Peer;
-import tidemark.testkit.KnownBug;
 import tidemark.testkit.Links;
 import tidemark.testkit.Weather;
 
@@ -333,7 +332,7 @@ class LogDeliveryTest {
     assertJoinsAgainOnceHealed(scene);
   }
 
-  @KnownBug(failsWith = "it serves a mixture of two logs")
+  @Test
   void untilThenACacheAddsNothingOfTheNewLogToTheOld() {
     Scene scene = Scene.of(1);
     CheckedCache cache = scene.relay();
@@ -345,6 +344,7 @@ class LogDeliveryTest {
     var _ = scene.world.links().cut((from, _) -> from.site().equals(SITE));
     scene.world.runFor(700 * MILLIS);
     assertFalse(cache.positionTs > lostTs && cache.serves(), "it serves a mixture of two logs");
+    assertJoinsAgainOnceHealed(scene);
   }
 
   private static Scene overtakenByAResumedHome() {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import tidemark.origin.Epochs;
 import tidemark.origin.Lineage;
 import tidemark.origin.LogMark;
@@ -19,8 +20,12 @@ public final class Branch implements Lineage {
   /** How many epochs a message names, so that it can be the first news of a new leader. */
   public static final int TOLD_EPOCHS = 3;
 
+  /** The history of what has the branch's epoch, but clashes with its {@link Chain}. */
+  private static final UUID OTHER_LOG = new UUID(-1, -1);
+
   private final UUID name;
   private final UncheckedMarks unchecked;
+  private final Chain chain = new Chain();
   private volatile Epochs epochs;
 
   /** The highest timestamp that has been let in. Results and rows may be ahead of the log. */
@@ -91,9 +96,40 @@ public final class Branch implements Lineage {
     return admits(told.current(), ts);
   }
 
-  /** The history, within this cache, of rows that have come with an epoch. */
-  public UUID historyOf(UUID epoch, long ts) {
-    return admits(epoch, ts) ? name : epoch;
+  /** The same for a piece of the log, which may be of another log in the same epoch. */
+  public boolean admits(Epochs told, long closedTs, List<Chain.Link> links) {
+    return admits(told, closedTs) && takeIn(links);
+  }
+
+  /** The history, within this cache, of rows that have come with an epoch and their links. */
+  public UUID historyOf(UUID epoch, long ts, List<Chain.Link> links) {
+    if (!admits(epoch, ts)) {
+      return epoch;
+    }
+    return takeIn(links) ? name : OTHER_LOG;
+  }
+
+  /** Only home can say which of two logs is its own, so a clash is put to it. */
+  private boolean takeIn(List<Chain.Link> links) {
+    for (Chain.Link link : links) {
+      Chain.Link known = chain.clashWith(link);
+      if (known != null) {
+        unchecked.doubt(new LogMark(epochs.idAt(known.ts()), known.ts(), known.checksum()));
+        return false;
+      }
+    }
+    links.forEach(chain::add);
+    return true;
+  }
+
+  /** Those that go with a piece of the log which it passes on. */
+  public List<Chain.Link> linksOf(long afterTs, long closedTs) {
+    return chain.linksOf(afterTs, closedTs);
+  }
+
+  /** Those that go with rows which it passes on. Another history's keep those that they had. */
+  List<Chain.Link> linksAt(UUID history, LongStream timestamps, List<Chain.Link> theirOwn) {
+    return history.equals(name) ? chain.linksAt(timestamps) : theirOwn;
   }
 
   /** The same for a bound, which brings nothing that is kept. */

@@ -2,6 +2,7 @@ package tidemark.protocol;
 
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.LongStream;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.origin.Slice;
@@ -12,25 +13,36 @@ import tidemark.origin.Slice;
  * @param isLinkFull whether the sender has lately had more for the asker's site than the link
  *     carries
  */
-public record Fetched(UUID history, List<Slice> slices, boolean isLinkFull) {
+public record Fetched(
+    UUID history, List<Slice> slices, boolean isLinkFull, List<Chain.Link> links) {
+  public Fetched(UUID history, List<Slice> slices, boolean isLinkFull) {
+    this(history, slices, isLinkFull, List.of());
+  }
+
+  private LongStream timestamps() {
+    return slices.stream().mapToLong(Slice::snapshotTs);
+  }
+
   public Fetched leaving(Branch branch) {
-    return new Fetched(branch.epochOf(history), slices, isLinkFull);
+    return new Fetched(
+        branch.epochOf(history), slices, isLinkFull, branch.linksAt(history, timestamps(), links));
   }
 
   public long latestTs() {
-    return slices.stream().mapToLong(Slice::snapshotTs).max().orElse(0);
+    return timestamps().max().orElse(0);
   }
 
   public Fetched entering(Branch branch) {
-    return new Fetched(branch.historyOf(history, latestTs()), slices, isLinkFull);
+    return new Fetched(branch.historyOf(history, latestTs(), links), slices, isLinkFull, links);
   }
 
   public void writeTo(ByteWriter out) {
     out.uuid(history).list(slices, Slice::writeTo).bool(isLinkFull);
+    Chain.write(links, 0, out);
   }
 
   public static Fetched readFrom(ByteReader in) {
-    return new Fetched(in.uuid(), in.list(Slice::readFrom), in.bool());
+    return new Fetched(in.uuid(), in.list(Slice::readFrom), in.bool(), Chain.read(0, in));
   }
 
   /** Work for a worker thread. */

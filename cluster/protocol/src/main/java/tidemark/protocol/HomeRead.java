@@ -1,6 +1,8 @@
 package tidemark.protocol;
 
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.LongStream;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.origin.ReadResult;
@@ -21,21 +23,34 @@ public record HomeRead(Call call, Floor floor, long pinnedTs, boolean shared) {
    *
    * @param floorTs the floor as home proved it, in {@code history}
    */
-  public record Answer(UUID history, long floorTs, Fill fill) {
+  public record Answer(UUID history, long floorTs, Fill fill, List<Chain.Link> links) {
+    public Answer(UUID history, long floorTs, Fill fill) {
+      this(history, floorTs, fill, List.of());
+    }
+
+    public Answer linkedTo(Chain chain) {
+      return new Answer(history, floorTs, fill, chain.linksAt(LongStream.of(fill.throughTs())));
+    }
+
     public void writeTo(ByteWriter out) {
       fill.writeTo(out.uuid(history).varLong(floorTs));
+      Chain.write(links, 0, out);
     }
 
     public static Answer readFrom(ByteReader in) {
-      return new Answer(in.uuid(), in.varLong(), Fill.readFrom(in));
+      return new Answer(in.uuid(), in.varLong(), Fill.readFrom(in), Chain.read(0, in));
     }
 
     public Answer leaving(Branch branch) {
-      return new Answer(branch.epochOf(history), floorTs, fill);
+      return new Answer(
+          branch.epochOf(history),
+          floorTs,
+          fill,
+          branch.linksAt(history, LongStream.of(fill.throughTs()), links));
     }
 
     public Answer entering(Branch branch) {
-      return new Answer(branch.historyOf(history, fill.throughTs()), floorTs, fill);
+      return new Answer(branch.historyOf(history, fill.throughTs(), links), floorTs, fill, links);
     }
 
     /** The result for the client, labelled no higher than it need be. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -12,7 +13,16 @@ import tidemark.origin.Extract;
 import tidemark.origin.Slice;
 
 /** A {@link Fetched} as it travels, unless a read waits for it. */
-public record PackedFetch(UUID history, List<PackedSlice> slices, boolean isLinkFull) {
+public record PackedFetch(
+    UUID history, List<PackedSlice> slices, boolean isLinkFull, List<Chain.Link> links) {
+  public PackedFetch(UUID history, List<PackedSlice> slices, boolean isLinkFull) {
+    this(history, slices, isLinkFull, List.of());
+  }
+
+  private LongStream timestamps() {
+    return slices.stream().mapToLong(PackedSlice::snapshotTs);
+  }
+
   public long rowBytes() {
     return slices.stream().mapToLong(PackedSlice::rowBytes).sum();
   }
@@ -40,22 +50,28 @@ public record PackedFetch(UUID history, List<PackedSlice> slices, boolean isLink
   }
 
   public long latestTs() {
-    return slices.stream().mapToLong(PackedSlice::snapshotTs).max().orElse(0);
+    return timestamps().max().orElse(0);
+  }
+
+  public PackedFetch linkedTo(Chain chain) {
+    return new PackedFetch(history, slices, isLinkFull, chain.linksAt(timestamps()));
   }
 
   public PackedFetch leaving(Branch branch) {
-    return new PackedFetch(branch.epochOf(history), slices, isLinkFull);
+    return new PackedFetch(
+        branch.epochOf(history), slices, isLinkFull, branch.linksAt(history, timestamps(), links));
   }
 
   public PackedFetch entering(Branch branch) {
-    return new PackedFetch(branch.historyOf(history, latestTs()), slices, isLinkFull);
+    return new PackedFetch(branch.historyOf(history, latestTs(), links), slices, isLinkFull, links);
   }
 
   public void writeTo(ByteWriter out) {
     out.uuid(history).list(slices, PackedSlice::writeTo).bool(isLinkFull);
+    Chain.write(links, 0, out);
   }
 
   public static PackedFetch readFrom(ByteReader in) {
-    return new PackedFetch(in.uuid(), in.list(PackedSlice::readFrom), in.bool());
+    return new PackedFetch(in.uuid(), in.list(PackedSlice::readFrom), in.bool(), Chain.read(0, in));
   }
 }

@@ -45,13 +45,24 @@ public final class UncheckedMarks {
   void onNewest(LogMark mark) {
     long nowNanos = probeClock.getAsLong();
     if (hasStood(nowNanos)) {
-      kept.add(new Kept(newest, newestNanos + A_WHILE_NANOS, nowNanos - newestNanos));
-      if (kept.size() > MAX_KEPT) {
-        kept.stream().min(Comparator.comparingLong(Kept::stoodNanos)).ifPresent(kept::remove);
-      }
+      keep(new Kept(newest, newestNanos + A_WHILE_NANOS, nowNanos - newestNanos));
     }
     newest = mark;
     newestNanos = nowNanos;
+  }
+
+  /** Another log has been met that lacks this mark. */
+  void doubt(LogMark mark) {
+    if (kept.stream().noneMatch(each -> each.mark.equals(mark))) {
+      keep(new Kept(mark, probeClock.getAsLong(), Long.MAX_VALUE));
+    }
+  }
+
+  private void keep(Kept added) {
+    kept.add(added);
+    if (kept.size() > MAX_KEPT) {
+      kept.stream().min(Comparator.comparingLong(Kept::stoodNanos)).ifPresent(kept::remove);
+    }
   }
 
   private boolean hasStood(long nowNanos) {

@@ -70,6 +70,15 @@ public record Epochs(List<Epoch> list, LogMark mark) {
     return at >= 0 && (at == list.size() - 1 || ts <= list.get(at + 1).afterTs);
   }
 
+  /** The epoch that a timestamp is of, or {@link #NO_EPOCH} if that is too old to be known. */
+  public UUID idAt(long ts) {
+    return list.reversed().stream()
+        .filter(epoch -> ts > epoch.afterTs)
+        .map(Epoch::id)
+        .findFirst()
+        .orElse(NO_EPOCH);
+  }
+
   /** Whether the log leapt over a timestamp. Only commits that it has lost can have had that. */
   public boolean skips(long ts) {
     if (list.isEmpty() || ts <= list.getFirst().afterTs) {

@@ -39,6 +39,7 @@ import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
 import tidemark.protocol.Branch;
 import tidemark.protocol.BusyIndex;
+import tidemark.protocol.Chain;
 import tidemark.protocol.FetchRequest;
 import tidemark.protocol.Floor;
 import tidemark.protocol.HomeProtocol;
@@ -113,6 +114,7 @@ public final class HomeServer {
   private final Metrics metrics;
   private HomeLimits limits;
   private final Consumer<String> onAnswered;
+  private final Chain chain;
   private final SharedFills fills;
   private final SharedSlices slices;
   private final SharedLayouts layouts;
@@ -139,6 +141,7 @@ public final class HomeServer {
     this.scheduler = scheduler;
     this.network = new LoopbackNetwork(scheduler, network);
     this.database = database;
+    chain = Chain.following(database);
     this.metrics = metrics;
     this.limits = limits;
     this.siteRate = new FairRate(FEW_READS_A_SECOND, limits.readsPerSitePerSecond());
@@ -275,7 +278,7 @@ public final class HomeServer {
         floorTs -> {
           exchange.isQuerying = true;
           Function<Fill, HomeRead.Answer> answer =
-              fill -> new HomeRead.Answer(epochNow(history), floorTs, fill);
+              fill -> new HomeRead.Answer(epochNow(history), floorTs, fill).linkedTo(chain);
           Reply<Fill> onFill = reply.after(fill -> reply.succeed(answer.apply(fill)::writeTo));
           if (kind == HomeProtocol.READ_IN_PAGES) {
             readInPages(exchange, read, asker, answer, reply);
@@ -388,7 +391,7 @@ public final class HomeServer {
                   PackedFetch fetched = new PackedFetch(epochNow(history), packed, isLinkFull);
                   bytes.take((double) fetched.rowBytes());
                   budget.fetchedBytes.add(fetched.rowBytes());
-                  fetched.writeTo(out);
+                  fetched.linkedTo(chain).writeTo(out);
                 }));
   }
 
