@@ -139,6 +139,18 @@ public final class Matching {
     return connection.residue != null && connection.residue.hasSequences();
   }
 
+  /**
+   * A session that may have hidden state ends once it misses its connection. So a borrower first
+   * waits out the reservations that it has found, which last a second at most.
+   */
+  boolean isWorthSparing(ServerConnection spare, long waitingSinceNanos) {
+    long nowNanos = pool.scheduler.nowNanos();
+    return spare.residue != null
+        && spare.residue.hasUnreadNames
+        && stock.idle.stream()
+            .anyMatch(it -> it.reservedNanos > nowNanos && it.releasedNanos <= waitingSinceNanos);
+  }
+
   @Nullable ServerConnection spareFor(PostgresLogin login) {
     return stock
         .idleUnder(pool.rebuffs.limitOn(login))

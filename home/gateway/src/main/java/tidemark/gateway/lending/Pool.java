@@ -446,6 +446,9 @@ public final class Pool {
         && !queue.hasWaitedLong(borrower)) {
       return false;
     }
+    if (spare != null && matching.isWorthSparing(spare, queue.sinceNanos(borrower))) {
+      return false;
+    }
     if (spare != null && matching.mayDial()) {
       stock.idle.remove(spare);
       calls.dial(borrower, replace -> lastValues.saveAndLeave(spare, replace));
