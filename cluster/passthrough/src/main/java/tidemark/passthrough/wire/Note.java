@@ -401,6 +401,9 @@ public sealed interface Note {
   /** Home ends the session. All that has run has been answered, and what is open is rolled back. */
   record Ended(String why) implements Note {}
 
+  /** Comes before a fatal error, if nothing that is unanswered can have committed. */
+  record Uncommitted() implements Note {}
+
   /** The last word: the connection to PostgreSQL has ended. */
   record Lost() implements Note {}
 
@@ -496,6 +499,7 @@ public sealed interface Note {
               .bool(part.isFirst())
               .bool(part.isLast());
       case Ended ended -> out.int8('E').string(ended.why);
+      case Uncommitted _ -> out.int8('U');
       case Lost _ -> out.int8('l');
     }
   }
@@ -578,6 +582,7 @@ public sealed interface Note {
       case 'x' -> new Refused(in.bytes(), in.varLong());
       case '+' -> new Piece(new FramedMessage((char) in.int8(), in.bytes(), in.bool(), in.bool()));
       case 'E' -> new Ended(in.string());
+      case 'U' -> new Uncommitted();
       case 'l' -> new Lost();
       default -> throw ByteReader.malformed();
     };

@@ -602,6 +602,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   /** A statement of the client's has been sent. */
   void onRun(Verb verb) {
+    group.mayCommit |= verb.commits() || (verb.mayCommitByItself() && !course.isInBlock());
     course.onRun(verb);
     if (verb.endsTransaction()) {
       probe.onTransactionEnd();
@@ -609,6 +610,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   private void endGroup(FramedMessage message) {
+    group.mayCommit = true;
     send(message, Sent.CLIENTS);
     group.end();
     copy = Copy.NONE;
@@ -950,6 +952,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
         transaction.transcript().wasUndone = true;
         failedUnasked = sent.onAnswer != null || probe.isRefusingUnheld();
         cancel.end();
+        if (message.isFatal() && !group.mayCommit) {
+          owner.tell(new Note.Uncommitted().message());
+        }
         if (Cancel.isStumble(message)) {
           owner.tell(FramedMessage.error("ERROR", cancel.takeReason()));
           return;

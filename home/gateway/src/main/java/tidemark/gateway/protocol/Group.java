@@ -40,6 +40,9 @@ final class Group {
   /** Whether a block that it leaves failed is to be rolled back, as a failed commit would be. */
   boolean rollsBackFailure;
 
+  /** Whether PostgreSQL has been sent something of it that may commit. */
+  boolean mayCommit;
+
   static boolean isOurs(String portal) {
     return portal.startsWith("tidemark ");
   }

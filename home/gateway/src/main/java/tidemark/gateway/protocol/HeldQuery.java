@@ -312,6 +312,7 @@ final class HeldQuery {
    * the step ended, PostgreSQL raises it at the first of them, which is why that has an answer.
    */
   private void sendStep(FramedMessage step, Predicate<FramedMessage> takes, boolean takesMore) {
+    exchange.group.mayCommit = true;
     exchange.sendOwn(
         step,
         reply -> {
@@ -334,6 +335,7 @@ final class HeldQuery {
   /** Its ReadyForQuery is the client's. */
   private void finish(FramedMessage last) {
     phase = Phase.DONE;
+    exchange.group.mayCommit = true;
     boolean isOurCommit = isBlockOurs && last.type() == 'Q' && !isMalformed;
     if (isExtended && exchange.skips()) {
       // The error may have skipped the closing of the unnamed statement.

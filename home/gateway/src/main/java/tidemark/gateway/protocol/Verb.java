@@ -85,6 +85,11 @@ enum Verb {
     return this == COMMIT || this == COMMIT_AND_CHAIN || this == PREPARE_TRANSACTION;
   }
 
+  /** That is outside a block, as a {@code CREATE DATABASE} or a {@code COMMIT PREPARED} does. */
+  boolean mayCommitByItself() {
+    return this == INERT || this == DEFINITION || this == PROCEDURE;
+  }
+
   boolean endsTransaction() {
     return commits() || this == ROLLBACK || this == ROLLBACK_AND_CHAIN;
   }

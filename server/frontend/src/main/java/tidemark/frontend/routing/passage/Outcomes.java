@@ -8,7 +8,7 @@ import tidemark.passthrough.wire.Note;
 /**
  * Decides what a client is told of the groups that PostgreSQL will not answer. One that may commit
  * is told that it was not applied only if it never left the node, or if home has refused that very
- * group or an earlier one. Otherwise it gets 08007.
+ * group or an earlier one or has never sent its commit. Otherwise it gets 08007.
  */
 final class Outcomes {
   private final Awaited<Outbound.Sent> awaited;
@@ -18,6 +18,9 @@ final class Outcomes {
   /** How many groups have been answered through the present pipe. */
   private long answeredGroups;
 
+  /** Whether home has said that PostgreSQL has ended the session before any commit was sent. */
+  private boolean isUncommitted;
+
   Outcomes(Awaited<Outbound.Sent> awaited, Outbound outbound, Settlement settlement) {
     this.awaited = awaited;
     this.outbound = outbound;
@@ -26,6 +29,11 @@ final class Outcomes {
 
   void onNewPipe() {
     answeredGroups = 0;
+    isUncommitted = false;
+  }
+
+  void onUncommitted() {
+    isUncommitted = true;
   }
 
   void onGroupAnswered() {
@@ -47,7 +55,7 @@ final class Outcomes {
 
   /** The error with which a session ends for any other reason. */
   SqlException ofEnd(SqlException reason, boolean isInGroup) {
-    return stake(isInGroup) == Loss.Stake.COMMIT ? Loss.inDoubt(reason.getMessage()) : reason;
+    return !isUncommitted && stake(isInGroup) == Loss.Stake.COMMIT ? Loss.inDoubt(reason.getMessage()) : reason;
   }
 
   private Loss.Stake stake(boolean isInGroup) {

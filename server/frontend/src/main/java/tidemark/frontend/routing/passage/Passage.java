@@ -466,6 +466,7 @@ public final class Passage {
         client.reporter.reportLabels(client.state, out);
         client.end(FramedMessage.error("FATAL", new SqlException("57P01", ended.why())));
       }
+      case Note.Uncommitted _ -> outcomes.onUncommitted();
       case Note.Lost _ -> onFailure(true, out);
       default -> throw ByteReader.malformed();
     }

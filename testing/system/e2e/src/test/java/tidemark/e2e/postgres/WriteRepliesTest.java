@@ -21,7 +21,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
-import tidemark.testkit.KnownBug;
 
 /** A write that commits by itself ends with the reply that a direct connection would get. */
 class WriteRepliesTest {
@@ -193,7 +192,7 @@ class WriteRepliesTest {
     }
   }
 
-  @KnownBug(failsWith = "expected: <25P04> but was: <08007>")
+  @Test
   void aWriteThatOutlastsItsTransactionTimeoutIsToldSo() throws Exception {
     assumeTrue(fronted.direct("SELECT current_setting('server_version_num')").compareTo("17") > 0);
     try (RawClient client = far()) {
