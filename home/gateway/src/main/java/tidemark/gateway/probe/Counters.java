@@ -1,10 +1,14 @@
 package tidemark.gateway.probe;
 
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.gateway.session.SessionSql;
@@ -22,7 +26,7 @@ public final class Counters {
         SELECT id, id FROM pg_catalog.unnest((SELECT $1::pg_catalog.oid[])) AS id
         UNION ALL SELECT root, part FROM heap, LATERAL (%s
           AND pg_catalog.pg_relation_filenode(id) IS NULL OFFSET 0) AS parts (part))
-      SELECT pg_catalog.pg_current_wal_insert_lsn(), root, pg_catalog.pg_stat_get_xact_tuples_inserted(id),
+      SELECT pg_catalog.pg_current_wal_insert_lsn(), root, id, pg_catalog.pg_stat_get_xact_tuples_inserted(id),
         pg_catalog.pg_stat_get_xact_tuples_updated(id), pg_catalog.pg_stat_get_xact_tuples_deleted(id),
         pg_catalog.pg_relation_filenode(id), pg_catalog.current_setting('track_counts') FROM heap""";
 
@@ -70,18 +74,17 @@ public final class Counters {
     }
   }
 
-  /** The sums over a table's partitions. */
-  private record Sums(long inserted, long updated, long deleted, long files) {
-    Sums plus(Sums other) {
-      return new Sums(
-          inserted + other.inserted,
-          updated + other.updated,
-          deleted + other.deleted,
-          files + other.files);
-    }
+  /** That of a table, or of one of its partitions. */
+  private record Count(long inserted, long updated, long deleted, long file) {
+    static final Count ZERO = new Count(0, 0, 0, 0);
   }
 
-  private final Map<Long, Sums> tables = new HashMap<>(4);
+  /** By the oids of the tables, and then of their partitions. */
+  private final Map<Long, Map<Long, Count>> tables = new HashMap<>(4);
+
+  /** The relations whose new file this transaction has made. */
+  private final Set<Long> refiled = new HashSet<>(0);
+
   private long position;
   private boolean isCounting = true;
 
@@ -102,9 +105,12 @@ public final class Counters {
   public void add(List<@Nullable String> row) {
     position = position == 0 ? SessionSql.position(row.getFirst()) : position;
     if (row.size() > 1) {
-      Sums sums = new Sums(number(row, 2), number(row, 3), number(row, 4), number(row, 5));
-      tables.merge(number(row, 1), sums, Sums::plus);
-      isCounting = "on".equals(row.get(6));
+      tables
+          .computeIfAbsent(number(row, 1), _ -> new HashMap<>(2))
+          .put(
+              number(row, 2),
+              new Count(number(row, 3), number(row, 4), number(row, 5), number(row, 6)));
+      isCounting = "on".equals(row.get(7));
     }
   }
 
@@ -119,22 +125,61 @@ public final class Counters {
 
   /** {@link #RESET_SQL} has followed this reading. */
   public void onReset() {
-    tables.replaceAll((_, sums) -> new Sums(0, 0, 0, sums.files));
+    tables.values().forEach(parts -> parts.replaceAll((_, it) -> new Count(0, 0, 0, it.file)));
+  }
+
+  /**
+   * Another session's {@code TRUNCATE} or rewrite gives a table a new file too. This asks for those
+   * whose lock is this transaction's, and is null if no file is new.
+   */
+  public @Nullable String refiledSql(Counters earlier) {
+    Set<Long> all = new TreeSet<>();
+    tables.forEach(
+        (table, parts) ->
+            earlier
+                .partsOf(table)
+                .forEach(
+                    (part, then) -> {
+                      if (parts.getOrDefault(part, Count.ZERO).file != then.file) {
+                        all.add(part);
+                      }
+                    }));
+    return all.isEmpty()
+        ? null
+        : """
+          SELECT relation FROM pg_catalog.pg_lock_status()
+          WHERE relation OPERATOR(pg_catalog.=) ANY ('%s'::pg_catalog.oid[])
+            AND pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()
+            AND locktype OPERATOR(pg_catalog.=) 'relation' AND mode OPERATOR(pg_catalog.=) 'AccessExclusiveLock'"""
+            .formatted(arrayOf(all));
+  }
+
+  public void onRefiled(List<@Nullable String> row) {
+    refiled.add(number(row, 0));
+  }
+
+  private Map<Long, Count> partsOf(long table) {
+    return tables.getOrDefault(table, Map.of());
   }
 
   /**
    * If the earlier reading lacks the table, all that the connection has counted is taken as new.
    */
   public Change since(Counters earlier, long table) {
-    Sums now = tables.get(table);
-    if (now == null) {
+    if (!tables.containsKey(table)) {
       return Change.NONE;
     }
-    Sums then = earlier.tables.getOrDefault(table, new Sums(0, 0, 0, now.files));
-    return new Change(
-        now.inserted - then.inserted,
-        now.updated - then.updated,
-        now.deleted - then.deleted,
-        now.files != then.files || !isCounting || !earlier.isCounting);
+    Map<Long, Count> before = earlier.partsOf(table);
+    long inserted = 0;
+    long updated = 0;
+    long deleted = 0;
+    for (Map.Entry<Long, Count> now : partsOf(table).entrySet()) {
+      Count then = before.getOrDefault(now.getKey(), Count.ZERO);
+      inserted += now.getValue().inserted - then.inserted;
+      updated += now.getValue().updated - then.updated;
+      deleted += now.getValue().deleted - then.deleted;
+    }
+    boolean isRefiled = !Collections.disjoint(before.keySet(), refiled);
+    return new Change(inserted, updated, deleted, isRefiled || !isCounting || !earlier.isCounting);
   }
 }

@@ -61,6 +61,8 @@ final class Probe {
     /** It has been sent, and the counters cannot follow until it has been answered. */
     RUNNING,
     COUNTING,
+    /** A table has a new file, and the locks tell who has made that. */
+    ATTRIBUTING,
     DESCRIBING,
     SEEKING,
     /** Its tag is going ahead of the site's recheck. */
@@ -428,7 +430,9 @@ final class Probe {
       end();
     } else if (stage == Stage.RUNNING) {
       countAfter();
-    } else if (stage == Stage.COUNTING) {
+    } else if (stage == Stage.COUNTING && after.refiledSql(before) != null) {
+      ask(Stage.ATTRIBUTING, after.refiledSql(before), after::onRefiled);
+    } else if (stage == Stage.COUNTING || stage == Stage.ATTRIBUTING) {
       describe(suspects().rows());
     } else if (stage == Stage.DESCRIBING) {
       RowSearch described = Objects.requireNonNull(search);

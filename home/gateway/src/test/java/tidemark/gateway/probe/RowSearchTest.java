@@ -46,6 +46,9 @@ class RowSearchTest {
   private Connection connection;
   private boolean mayReadCatalog = true;
 
+  /** What another session runs between the first reading and the write. */
+  private String meanwhile = "";
+
   RowSearchTest(Path programs) {
     this.programs = programs;
   }
@@ -117,6 +120,14 @@ class RowSearchTest {
       statement.execute("UPDATE cart SET n = 9 WHERE id = 1");
     }
     assertFalse(hits("", "UPDATE cart SET n = 6 WHERE id = 2", row("cart", true, "1")));
+  }
+
+  @Test
+  void anotherSessionsNewFileIsNoChangeOfOnesOwn() throws Exception {
+    for (String migration : List.of("VACUUM FULL leaf", "TRUNCATE leaf", "DROP TABLE leaf")) {
+      meanwhile = migration;
+      assertFalse(hits("", "UPDATE cart SET n = 6", whole("part")), migration);
+    }
   }
 
   @Test
@@ -231,8 +242,16 @@ class RowSearchTest {
     Counters after = new Counters();
     run("BEGIN;" + prelude);
     ask(count, before::add);
+    try (Connection other = connect();
+        Statement statement = other.createStatement()) {
+      statement.execute(meanwhile);
+    }
     run(write);
     ask(count, after::add);
+    String refiled = after.refiledSql(before);
+    if (refiled != null) {
+      ask(refiled, after::onRefiled);
+    }
     RowSearch search = new RowSearch(stale, table -> after.since(before, table));
     String columns = search.columnsSql(mayReadCatalog);
     if (columns != null) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Probes {
   private static final String COUNTERS = "WITH RECURSIVE heap";
   private static final String RESET = "SELECT pg_catalog.pg_stat_force_next_flush()";
+  private static final String LOCKS = "SELECT relation FROM pg_catalog.pg_lock_status()";
   private static final String COLUMNS = "SELECT attrelid, attnum";
   private static final String SEARCH = "SELECT stale.number";
 
@@ -43,7 +44,7 @@ final class Probes {
   private boolean willReset;
 
   static boolean isOne(String sql) {
-    return Stream.of(COUNTERS, RESET, COLUMNS, SEARCH).anyMatch(sql::startsWith);
+    return Stream.of(COUNTERS, RESET, LOCKS, COLUMNS, SEARCH).anyMatch(sql::startsWith);
   }
 
   /** Takes an edit with its table as it was before that. */
@@ -77,6 +78,9 @@ final class Probes {
           .results()
           .flatMap(oid -> countersOf(Long.parseLong(oid.group()), seen, position))
           .toList();
+    } else if (sql.startsWith(LOCKS)) {
+      // No session of the pool's migrates.
+      return List.of();
     } else if (sql.startsWith(COLUMNS)) {
       return WANTED_COLUMN.matcher(sql).results().flatMap(it -> describe(it, seen)).toList();
     }
@@ -94,6 +98,7 @@ final class Probes {
           Answer.row(
               position,
               root,
+              heap.oid(),
               counters.getOrDefault(new Counter(heap.oid(), Act.INSERT), 0),
               counters.getOrDefault(new Counter(heap.oid(), Act.UPDATE), 0),
               counters.getOrDefault(new Counter(heap.oid(), Act.DELETE), 0),
@@ -101,7 +106,7 @@ final class Probes {
               "on"));
     }
     return rows.isEmpty()
-        ? Stream.of(Answer.row(position, root, 0, 0, 0, null, "on"))
+        ? Stream.of(Answer.row(position, root, root, 0, 0, 0, null, "on"))
         : rows.stream();
   }
 

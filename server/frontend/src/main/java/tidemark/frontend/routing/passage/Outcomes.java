@@ -55,7 +55,9 @@ final class Outcomes {
 
   /** The error with which a session ends for any other reason. */
   SqlException ofEnd(SqlException reason, boolean isInGroup) {
-    return !isUncommitted && stake(isInGroup) == Loss.Stake.COMMIT ? Loss.inDoubt(reason.getMessage()) : reason;
+    return !isUncommitted && stake(isInGroup) == Loss.Stake.COMMIT
+        ? Loss.inDoubt(reason.getMessage())
+        : reason;
   }
 
   private Loss.Stake stake(boolean isInGroup) {
