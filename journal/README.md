@@ -70,6 +70,7 @@ model, which had not written the code in question.
   transaction has read](lost-updates.md), [proving a write independent](proving-writes-independent.md) and [five stricter
   rules](refusing-more-after-a-stale-read.md)
 - [Naming a row's first commit within a seal](first-commit-in-a-seal.md)
+- [Judging the check of stale saves by its rule](judging-stale-saves.md)
 - [One connection for both kinds of database](one-connection.md)
 - [Judging a transaction by the catalog](judging-by-the-catalog.md)
 - [Pinning the sessions that run unread code](pinning-unread-code.md)

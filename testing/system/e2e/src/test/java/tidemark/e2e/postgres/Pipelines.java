@@ -12,11 +12,15 @@ import tidemark.passthrough.wire.FramedMessage;
 
 /** Makes one session's random pipelines, whose groups begin and end anywhere in a transaction. */
 final class Pipelines {
-  /** An entry has no key of the client's, so one that is applied twice shows twice. */
+  /**
+   * An entry has no key of the client's, so one that is applied twice shows twice. The first is no
+   * session's, and keeps a read of all from wrongly showing none.
+   */
   static final String SCHEMA =
       """
       CREATE TABLE entry (id serial PRIMARY KEY, owner int, number int, mark text);
       CREATE INDEX ON entry (owner);
+      INSERT INTO entry (owner) VALUES (0);
       CREATE FUNCTION enter(int, int) RETURNS int LANGUAGE sql AS $$
         INSERT INTO entry VALUES (DEFAULT, $1, $2, current_setting('app.mark')) RETURNING id $$;
       CREATE PROCEDURE keep(int, int) LANGUAGE sql AS 'SELECT enter($1, $2)';

@@ -62,7 +62,7 @@ final class RoamingUsers implements AutoCloseable {
   }
 
   private boolean roam(int user) throws SQLException {
-    // A connection that has read a row just before another's commit may not write it blindly.
+    // Only an addition is sure to pass just after a read that another cache's write has followed.
     Map<Fronted, Session> writers = new HashMap<>();
     Map<Fronted, Session> readers = new HashMap<>();
     try {
@@ -73,7 +73,7 @@ final class RoamingUsers implements AutoCloseable {
             new Trip(user, now.clusters.get(turn % count), now.clusters.get(turn / count % count));
         long token =
             sessionAt(trip.writtenAt, writers)
-                .write("UPDATE item SET v = %d WHERE id = %d".formatted(turn, user));
+                .write("UPDATE item SET v = v + 1 WHERE id = " + user);
         Session reader = sessionAt(trip.readAt, readers).withToken(token);
         assertEquals(String.valueOf(turn), reader.read("SELECT v FROM item WHERE id = ?", user));
         if (!reader.source().equals("postgres")) {

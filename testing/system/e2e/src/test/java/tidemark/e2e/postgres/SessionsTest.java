@@ -84,6 +84,9 @@ class SessionsTest {
         "a write to go through",
         () -> {
           try (Session session = fronted.far()) {
+            // The last test's reads may have left the row stale for a connection that has not read
+            // it.
+            session.read(NAME + " FOR SHARE");
             return session.write("UPDATE item SET name = 'one' WHERE id = 1") > 0;
           }
         });
@@ -392,6 +395,7 @@ class SessionsTest {
         long token = writer.write("UPDATE item SET name = 'w" + i + "' WHERE id = 1");
         assertEquals(token, writer.snapshot());
         assertEquals("w" + i, reader.withToken(token).read(NAME));
+        fronted.closeReads();
         fronted.direct("UPDATE item SET name = 'd" + i + "' WHERE id = 1");
         String position = fronted.direct("SELECT pg_current_wal_insert_lsn()");
         reader.read("SELECT tidemark.use_token(?)", position);

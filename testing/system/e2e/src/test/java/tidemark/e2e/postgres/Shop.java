@@ -70,6 +70,7 @@ final class Shop implements AutoCloseable {
       CREATE FUNCTION look() RETURNS int RETURN (TABLE saving);
       CREATE FUNCTION reverse(bag) RETURNS int RETURN cart_set(1, 1);
       CREATE FUNCTION steady_save() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN cart_set(1, 1); END';
+      CREATE TABLE ticket (id int DEFAULT cart_set(1, 1));
       CREATE TABLE item (id int PRIMARY KEY, total int, gross int, note text, version int, seen timestamptz);
       CREATE FUNCTION count_item() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
         UPDATE cart SET total = total + NEW.total - OLD.total WHERE id = NEW.id;
