@@ -37,6 +37,7 @@ start_standard_cluster() {
       "$tidemark" bench load --site "home=127.0.0.1:$primary_port" --scale "${SCALE:-0.1}"
       at_primary 'VACUUM (FREEZE, ANALYZE)' CHECKPOINT
     fi
+    [[ -z ${REPLY_WAIT:-} ]] || at_primary "ALTER ROLE tidemark SET tidemark.reply_wait = '$REPLY_WAIT'"
     dev_flags+=(--postgres "$primary_url")
   fi
   start_cluster --sites "${SITES:-eu=80,ap=250}" --nodes "${NODES:-3}" --loss 1 \
