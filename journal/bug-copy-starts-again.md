@@ -22,6 +22,6 @@ been acknowledged, and a snapshot that is offered again is answered as installed
 With one home node down, another that crashes waits until both others answer. It cannot tell its disk from an old copy, and the one that it reaches cannot tell it either:
 [the roll call's entry](cluster-identity.md#the-price-and-the-pass) has the two runs that look alike. Going on would lose confirmed writes in one of them, so this is the price of that fix.
 It ends when the missing node starts, even on an empty folder. `ClusterIdentityTest.withOneReplicaDownTheOthersRestartInTurnButNotOnACopy` shows the wait, and the way around it for an orderly stop.
-`withOneReplicaDownAnotherComesBackFromACrash` is expected to fail.
+`withOneReplicaDownAnotherThatHasCrashedWaitsForIt` is expected to fail.
 
 A mirror could lose nothing for good, but Raft would then have two leaders in a term, or logs that differ under one index. Its survivor passes every read through meanwhile, which [a later fix](bug-waiting-node-took-the-sites.md) made true while the other waits.

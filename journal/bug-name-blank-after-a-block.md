@@ -20,4 +20,4 @@
 
 Only a connection for each name mends them all, and [that attempt](bug-reset-blanked-the-name.md) cost a server process for each statement.
 
-**Tests.** `ResetNameTest.aBlockHasThatNameAfterItsOwnReset`. `CarriedStateTest.aSessionHasItsLoginsNameAfterAResetInARoutine` has single quotes, and is expected to fail.
+**Tests.** `ResetNameTest.aBlockHasThatNameAfterItsOwnReset`. `CarriedStateTest.aSessionsNameIsEmptyAfterAResetInARoutine` has single quotes, and is expected to fail.

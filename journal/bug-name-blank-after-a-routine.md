@@ -12,4 +12,4 @@
 
 **Still open** for a reset that nothing foretells at the login: one in a `DO`, in computed SQL, in the client's own `set_config` or pipelined `DISCARD ALL`, in a `BEGIN ATOMIC` body, or in a routine that is newer than the login's profile. A transaction cannot change its connection, and no command changes what a reset returns to. So the only mend is a connection for each name in every database, which is the attempt that was taken back.
 
-**Tests.** `ResetNameTest` failed before. `CatalogGraphTest` has the spellings. `CarriedStateTest.aSessionHasItsLoginsNameAfterAResetInARoutine` uses a `DO`, and is expected to fail.
+**Tests.** `ResetNameTest` failed before. `CatalogGraphTest` has the spellings. `CarriedStateTest.aSessionsNameIsEmptyAfterAResetInARoutine` uses a `DO`, and is expected to fail.

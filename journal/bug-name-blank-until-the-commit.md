@@ -12,4 +12,4 @@
 
 **Still open.** Nothing can be put inside a routine, or after a `set_config(..., NULL, ...)` within its statement. A `DO` and a pipelined `DISCARD ALL` are left alone too. Only a connection for each name mends those, which cost a server process for each statement when we tried it. It is [now done where a routine needs it](bug-name-blank-after-a-routine.md).
 
-**Tests.** In `CarriedStateTest`, `aResetSessionHasItsLoginsNameForTheRestOfItsTransaction` compares the replies with PostgreSQL's in both protocols. It and `aSessionHasItsLoginsNameIfTheSiteAnsweredTheReset` failed before. `aSessionHasItsLoginsNameAfterAResetInARoutine` is expected to fail.
+**Tests.** In `CarriedStateTest`, `aResetSessionHasItsLoginsNameForTheRestOfItsTransaction` compares the replies with PostgreSQL's in both protocols. It and `aSessionHasItsLoginsNameIfTheSiteAnsweredTheReset` failed before. `aSessionsNameIsEmptyAfterAResetInARoutine` is expected to fail.

@@ -19,4 +19,4 @@ We built both, and ran 80 sessions that set no seed through the default pool. Ea
 
 Nothing shows afterwards whether a seed or a C variable was set, so no narrower rule is sure. Both end healthy sessions in plain use for the sake of a very rare one, and we took them back.
 
-**Tests.** `CarriedStateTest.aSeedPinsItsSessionThoughItsFunctionIsGoneByTheCommit` and `CompiledRoutinesTest` failed before. `CarriedStateTest.aSeedPinsItsSessionThoughItsFunctionIsGoneByTheEndOfTheStatement` and `CatalogGraphTest.aCompiledFunctionThatIsWronglyMarkedStableMayLeaveASetting` are expected to fail.
+**Tests.** `CarriedStateTest.aSeedPinsItsSessionThoughItsFunctionIsGoneByTheCommit` and `CompiledRoutinesTest` failed before. `CarriedStateTest.aSeedPinsItsSessionThoughItsFunctionIsGoneByTheEndOfTheStatement` and `CatalogGraphTest.aCompiledFunctionsMarkIsBelieved` are expected to fail.

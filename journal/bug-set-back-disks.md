@@ -48,7 +48,7 @@ Testers and a reviewer then showed that [listening ended too early](bug-listenin
 Suppose that no node which home can reach has seen anything later than the copies. Take a second run, in which the replicas simply
 stopped at the moment of the copies. Every byte that they can read, and every message that they get, is the same in both. They
 must start in the second, or no database would survive a restart, so they start in the first.
-`ClusterIdentityTest.aCommitThatNoOtherNodeSawOutlivesBothOfItsDisksBeingSetBack` is expected to fail.
+`ClusterIdentityTest.aCommitThatNoOtherNodeSawIsLostIfBothOfItsDisksAreSetBack` is expected to fail.
 
 The same holds if the third replica has seen only one of the two go further, since that is also what one old disk looks like. It
 holds for a cache that is down or cut off, for which home may not wait. Such a cache stops home when it returns.

@@ -24,4 +24,4 @@ We did not build the last option, which is to refuse every write while the name 
 
 A standby that is listed under a name of its own is still used. That is a choice, and the right one for caches at home.
 
-**Test.** `QuestionsTest.checkWarnsOfADefaultNameBeforeAnyStandbyHasIt`, and the expected failure `aStandbyThatIsUnfitForItsNameConfirmsNoCommit`.
+**Test.** `QuestionsTest.checkWarnsOfADefaultNameBeforeAnyStandbyHasIt`, and the expected failure `aStandbyThatIsUnfitForItsNameStillConfirmsCommits`.

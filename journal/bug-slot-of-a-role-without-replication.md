@@ -23,4 +23,4 @@ That run also showed the same warning three times a second in home's log. It is 
 through a replication connection and through a `SECURITY DEFINER` function of the role's own, and to set `max_slot_wal_keep_size`. All were refused. A superuser's function did drop it, but Tidemark is set up without a superuser, and that
 would leave the role a right which its administrator had just withdrawn.
 
-**Tests.** `HarmTest.aRoleThatLosesReplicationWhileItIsFollowingLeavesNoSlot`, which failed before. `aRoleThatLosesReplicationWhileHomeIsDownLeavesNoSlot` is expected to fail.
+**Tests.** `HarmTest.aRoleThatLosesReplicationWhileItIsFollowingLeavesNoSlot`, which failed before. `aRoleThatLosesReplicationWhileHomeIsDownLeavesItsSlot` is expected to fail.

@@ -20,4 +20,4 @@ We did not put the call into the catalog's fingerprint. An unreadable file would
 
 **Still open** without the function. Then no standby runs such a search, but a kept answer and the pool's processes outlast the edit. An ordinary role cannot read the files, and [no sample of words shows an added one](bug-standby-with-other-synonyms.md). The same goes for synonyms, thesauri and Ispell files, which the function leaves out. An answer that a standby gives in the second before its own edit is noticed can be kept too.
 
-**Tests.** `EditedStopWordsTest` has the steps on a cluster. It also passed without the mirror's watch, so `CatalogChangesTest.anEditOfADictionaryIsFoundAndEndsAllKeptAnswers` has that one. `LikenessTest.anEditUnderARunningServerIsNoticed` edits a real file, and `anEditUnderARunningServerIsNoticedWithoutTheManualsFunction` is expected to fail.
+**Tests.** `EditedStopWordsTest` has the steps on a cluster. It also passed without the mirror's watch, so `CatalogChangesTest.anEditOfADictionaryIsFoundAndEndsAllKeptAnswers` has that one. `LikenessTest.anEditUnderARunningServerIsNoticed` edits a real file, and `anEditUnderARunningServerGoesUnseenWithoutTheManualsFunction` is expected to fail.

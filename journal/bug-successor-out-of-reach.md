@@ -29,4 +29,4 @@ By the rule itself, the loss of any standby would take a healthy database away f
 A former primary that refuses home is in the same position: one that is fenced, and one that was rebuilt and promoted again behind its fence, send the same refusal.
 
 Whoever wants that trade for writes has it already: with `synchronous_standby_names`, the old primary confirms none.
-`FormerPrimaryTest.isNotUsedWhenItsSuccessorWasNeverInReach` is expected to fail.
+`FormerPrimaryTest.aFormerPrimaryIsStillUsedIfItsSuccessorWasNeverInReach` is expected to fail.

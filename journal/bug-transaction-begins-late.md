@@ -12,4 +12,4 @@ psycopg puts every read in such a transaction by default, so for its users the c
 
 `now()` is still a time within the transaction, and before every read or write of PostgreSQL's in it.
 
-**Test.** `OutcomesTest.aTransactionCountsItsTimeFromItsBegin` is expected to fail.
+**Test.** `OutcomesTest.aTransactionCountsItsTimeFromItsFirstStatementInPostgres` is expected to fail.

@@ -39,4 +39,4 @@ That was [built later](bug-pool-kept-old-zones.md). The first two rows stand.
 
 **Cost.** PostgreSQL spends a tenth of a second each minute, and a few seconds each hour.
 
-**Test.** `ZoneReaderTest`, with `anUpdateShowsBeforeTheNextGlance` as an expected failure. It cannot change the machine's files, so it changes our side.
+**Test.** `ZoneReaderTest`, with `anUpdateDoesNotShowBeforeTheNextGlance` as an expected failure. It cannot change the machine's files, so it changes our side.

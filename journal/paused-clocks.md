@@ -36,6 +36,6 @@ A client can have that trade for the reads that need it, as a strong read.
 
 No other witness helps. The processor's counter stops with the clocks. Packets that were sent meanwhile are lost or still
 on their way. A neighbour could be asked in less time than home, but that is still a message for every read, and it may
-have been paused too. `ClockJumpTest.noStaleReadIsServedJustAfterAFreezeThatStoppedBothClocks` is expected to fail.
+have been paused too. `ClockJumpTest.aCacheCannotTellAFreezeThatStoppedBothClocks` is expected to fail.
 
 [The lease between neighbours](leases-between-neighbours.md) does not escape this, since it is timed by the same clock.

@@ -10,7 +10,7 @@ So we tried a chain: each home node keeps a temporary copy of the leader's slot,
 Another session could indeed copy a temporary slot. But a restart of PostgreSQL left none, and PostgreSQL refused to let a standby inherit one. Every restart and failover would then send all reads to PostgreSQL until every table
 had been compared, which harms it more often than the slot does. The role could set neither `max_slot_wal_keep_size` nor `idle_replication_slot_timeout`.
 
-The tests are `HarmTest.anOvergrownSlotGoesThoughNoHomeNodeRuns` and `aRoleThatLosesReplicationWhileHomeIsDownLeavesNoSlot`.
+The tests are `HarmTest.anUnlimitedSlotStaysWhileNoHomeNodeRuns` and `aRoleThatLosesReplicationWhileHomeIsDownLeavesItsSlot`.
 
 ## Migrations over a direct connection
 
@@ -41,7 +41,7 @@ The test is `LaggingMigrationsTest.theRowsOfAnUnpublishedTableCostTheStreamNothi
 ## Two live replicas of the built-in database
 
 **After a crash.** We let a majority's answers end the roll call. The crashed replica then came back with the third down, but `anOldDiskAndALaggingReplicaWaitForTheThird` failed: two replicas that both lack a confirmed commit no longer waited.
-[The two cases look alike](cluster-identity.md#the-price-and-the-pass), so it was taken back. The test is `ClusterIdentityTest.withOneReplicaDownAnotherComesBackFromACrash`.
+[The two cases look alike](cluster-identity.md#the-price-and-the-pass), so it was taken back. The test is `ClusterIdentityTest.withOneReplicaDownAnotherThatHasCrashedWaitsForIt`.
 
 **After a leap of the clock.** It ends in the same roll call, so that attempt fails for it too. A narrower proof seems possible and was not built: replicas would note each other's elapsed time as they run, and one whose
 elapsed time has lost nothing against a peer that has not leapt cannot have been resumed. Comparing wall clocks after the leap proves nothing, since they need not have agreed before.

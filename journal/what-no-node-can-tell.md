@@ -3,13 +3,13 @@
 Each row has two histories. In the first, confirming a write loses it, or an earlier one is already lost. In the second, the manual promises service. A node gets the same bytes from its disk and from everything within its reach in both, so whatever it does is wrong in one of them.
 That is why each is an assumption in the manual, which the operator has to keep.
 
-| The history that loses a write | The one that looks the same | Expected failure |
+| The history that loses a write | The one that looks the same | Test |
 |---|---|---|
-| A standby that is unlisted, or out of reach, is promoted while the primary runs. | That standby is merely down. The primary sees its stream end in both. | `FormerPrimaryTest.isNotUsedWhenItsSuccessorWasNeverInReach` |
+| A standby that is unlisted, or out of reach, is promoted while the primary runs. | That standby is merely down. The primary sees its stream end in both. | `FormerPrimaryTest.aFormerPrimaryIsStillUsedIfItsSuccessorWasNeverInReach` |
 | The primary's address moves to a promoted standby, just after home has last dialled it. | It has not moved. Dialling before each reply would cost a login for each write, and still leave the time between the two. | `FormerPrimaryTest.isNotUsedForAMomentAfterItsAddressHasMoved` |
-| Both replicas of the built-in database that had a commit get their earlier folders back, and no other node saw it. | They were stopped when those folders were copied. No byte anywhere shows the commit. | `ClusterIdentityTest.aCommitThatNoOtherNodeSawOutlivesBothOfItsDisksBeingSetBack` |
-| A running cache reaches only the unfenced first home through a move to the second, and no other cache has told that. | The second home is merely down. | `HomeChoiceTest.aCacheThatCannotReachTheSecondHomeDoesNotStayWithTheAbandonedOne` |
-| A cache that has missed a move back reaches only the unfenced second home. | The first region is lost. | `HomeChoiceTest.aCacheThatMissedTheMoveBackDoesNotUseTheSecondHome` |
+| Both replicas of the built-in database that had a commit get their earlier folders back, and no other node saw it. | They were stopped when those folders were copied. No byte anywhere shows the commit. | `ClusterIdentityTest.aCommitThatNoOtherNodeSawIsLostIfBothOfItsDisksAreSetBack` |
+| A running cache reaches only the unfenced first home through a move to the second, and no other cache has told that. | The second home is merely down. | `HomeChoiceTest.aCacheThatCannotReachTheSecondHomeStaysWithAnUnfencedFirst` |
+| A cache that has missed a move back reaches only the unfenced second home. | The first region is lost. | `HomeChoiceTest.aCacheThatMissedTheMoveBackUsesAnUnfencedSecondHome` |
 | A second home's standby is promoted as a trial, while the first home is out of reach. | The first region is lost, and the manual promises the move. | `HomeChoiceTest.aTrialPromotionWhileTheFirstHomeIsOutOfReachMovesNoCache` |
 | A primary is adopted, and then a standby that has not replayed that is promoted, with no home node watching in between. | The standby is promoted first, and the adoption is made to set it aside. Both leave a later timeline with an earlier adoption, and a timeline's history has no times. | `PrimaryChoiceTest.norNeedOneThatNoNodeSawBetweenTheAdoptionAndItsPromotion` |
 

@@ -33,27 +33,37 @@ a moved address, an abandoned home, and most of the built-in database's folders 
 | A second restore of one backup lets the first one's tokens pass. | The backup was restored, that database's clock went a day ahead, and its folders are lost. | The backup has never been restored. It has the same bytes, and the clock shows the same time, so the new history begins at the same timestamp. |
 | `now()` is the time of the first statement in PostgreSQL. | After `BEGIN` the client will write. PostgreSQL fixes the time as it receives `BEGIN`, and nothing can set it, so that must be sent at once. | After `BEGIN` the client only reads, and is promised that PostgreSQL is not involved. The site has had the same five bytes. |
 | A lost key reads and lies. | A thief has the key. | Its owner has it. The key is all that a node shows, so the handshakes are equal until the operator shuts it out. |
-| Without a token, a read misses a write for 2 s when both its site and home are split. | A write was confirmed through a cache and a home node that are both cut off from the reader. | Those two are dead, and nothing was written. The reader has had the same packets, its proof is young, and it must answer. |
 
 ## What happens without Tidemark too
 
-| Entry | Without Tidemark |
-|---|---|
-| A write starts after its `08007`, and replaces a later one. | A server process was stopped, its client gave up, another role wrote, and the process woke. The old write replaced the new one, directly and through PgBouncer. Directly even a plain `UPDATE` does so. |
-| A role's wait for its write in doubt is cut short. | It is the same race, and neither PostgreSQL nor PgBouncer makes a role wait at all. |
-| A killed cache's write commits after its retry. | So did that of a killed PgBouncer, and of a direct client that closed its socket. |
-| A site's standby confirms commits. | A second standby of the same name confirmed a commit while the first was down. |
-| A statement waits while its process is stopped. | Direct and pooled clients got no answer until their own timeouts. |
-| A hung proxy or a paused home node keeps a transaction's locks. | A stopped PgBouncer kept a row locked for all 12 s that another writer waited. |
-| The slot fills the disk. | Any slot that nobody reads keeps its WAL, whatever its role may still do. |
-| One busy table makes the others lag. | Any logical subscriber's sender decodes all of the WAL. |
-| New `tzdata`, an edited dictionary, or a catalog that is edited by hand is missed. | An open connection keeps a zone and a dictionary for life. After an `UPDATE` of `pg_constraint` it kept the old check, while a new one had the new. |
-| An edited locale is missed. | A standby sorts by its own machine's locale, and PostgreSQL compares only a version, which an edit leaves alone. |
-| `application_name` is empty after a reset, a seed is lost, or a wrongly marked C function leaves state. | Through PgBouncer the name is empty after a plain `RESET`, a plain `setseed` is lost, and one client saw another's `isn_weak(true)`. |
-| An undeclared parameter takes its column's new type. | PgBouncer parses a statement again on each new connection, with only the client's declared types. |
+Each row names its tests in `WithoutTidemarkTest`, where no node runs. They use the machine's usual PostgreSQL, which was 15 when they were written.
+
+| Entry | Without Tidemark | Test |
+|---|---|---|
+| A write starts after its `08007`, and replaces a later one. Or a role's wait for such a write is cut short. | A server process is stopped, its client gives up, another role writes, and the process wakes. Even a plain `UPDATE` then replaces the later write, and no role is made to wait at all. | `aWriteThatItsClientHasGivenUpReplacesALaterOne` |
+| A killed cache's write commits after its retry. | So does that of a killed PgBouncer. | `aKilledPoolersWriteCommitsAfterItsRetry` |
+| A site's standby confirms commits. | A second standby of the same name confirms a commit that the first lacks. | `aSecondStandbyOfTheSameNameConfirmsWhatTheFirstLacks` |
+| A statement waits while its process is stopped. | A direct client gets no answer, despite `statement_timeout`. | `aStoppedProcessGivesNoAnswerDespiteItsTimeout` |
+| A hung proxy or a paused home node keeps a transaction's locks. | So does a stopped PgBouncer. | `aPausedPoolerKeepsItsTransactionsRowsLocked` |
+| Without a token, a read through another cache misses a write. | So does a read on a standby, with no bound. | `aStandbyMissesAConfirmedWrite` |
+| The slot fills the disk. | Any slot that nobody reads keeps its WAL, though its role has lost `REPLICATION`. | `aSlotThatNobodyMayReadKeepsItsLog` |
+| One busy table makes the others lag. | A slot whose publication is empty still decodes every row. | `aSlotDecodesTheRowsOfAnUnpublishedTable` |
+| New `tzdata` is missed. | An open connection keeps a zone's old rules, while a new one has the new. | `anOpenConnectionKeepsAZonesOldRules` |
+| An edited dictionary is missed. | An open connection keeps the old words until the dictionary is altered. | `anOpenConnectionKeepsADictionaryUntilThatIsAltered` |
+| A catalog that is edited by hand is missed. | After an `UPDATE` of `pg_constraint`, an open connection keeps the old check. | `anOpenConnectionKeepsACheckThatIsEditedByHand` |
+| An edited locale is missed. | A standby whose English locale is really the Swedish one sorts by that, with no warning. | `aStandbyOrdersTextByItsOwnMachinesLocaleWithNoWarning` |
+| `application_name` is empty after a reset, a seed is lost, or a wrongly marked C function leaves state. | Through PgBouncer the name is empty after a plain `RESET`, a plain `setseed` is lost, and one client sees another's `isn_weak(true)`. | `aPoolerLosesANameAndASeedAndSharesACompiledFunctionsState` |
+
+One entry failed the rule, and is among the bugs again. An undeclared parameter takes its column's new type if a migration follows its query's preparation. By its source, PgBouncer 1.21 does the same on each new connection. But the suite has
+Debian's 1.18, which keeps no prepared statements, and a test that parses a statement twice by hand would show only our own reading.
+
+## The tests of these entries
+
+Seventeen expected failures now assert the documented behaviour instead, with the same steps and the opposite assertion, so a change in either direction is noticed. Those that need a race or a long wait to show their fault are still
+expected failures: a write in doubt, a stopped process, a paused home node, a moved address, a lost seed, a partition's edited bound, and the decoding of an unpublished table.
 
 ## The order of writes
 
 The guarantees said that a write in doubt "cannot replace a later write of anyone's", since home sends its commit only once it holds its rows' locks. But locks order only rows that both writers can see.
-An `INSERT` is held, another session's `DELETE` of that key is confirmed with no rows, the late commit arrives, and the row is there. That happens on PostgreSQL alone. The promise now says what a lost direct connection means:
+An `INSERT` is held, another session's `DELETE` of that key is confirmed with no rows, the late commit arrives, and the row is there. That happens on PostgreSQL alone, in `locksDoNotOrderAnInsertAndALaterDeleteOfItsKey`. The promise now says what a lost direct connection means:
 the write can commit until its process has ended, and a retry needs a key.

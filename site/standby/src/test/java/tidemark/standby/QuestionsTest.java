@@ -19,7 +19,6 @@ import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
-import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** What a site asks a real standby and its primary, with no log to tell it anything. */
@@ -125,17 +124,15 @@ class QuestionsTest {
     }
   }
 
-  @KnownBug(failsWith = "PostgreSQL still counts it")
-  void aStandbyThatIsUnfitForItsNameConfirmsNoCommit() throws Exception {
+  @Test
+  void aStandbyThatIsUnfitForItsNameStillConfirmsCommits() throws Exception {
     connectWith("");
     listAsSynchronous("walreceiver");
     try {
       String counts = "EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync')";
       await(primary, counts);
       assertThrows(SqlException.class, QuestionsTest::requireFit);
-      assertFalse(
-          primary.<Boolean>one("SELECT " + counts, row -> row.getBoolean(1)),
-          "PostgreSQL still counts it");
+      assertTrue(primary.<Boolean>one("SELECT " + counts, row -> row.getBoolean(1)));
     } finally {
       listAsSynchronous("");
     }

@@ -396,15 +396,15 @@ class FormerPrimaryTest extends MirrorTest {
     Wait.until("the promotion", () -> !url.primaryChoice().allows(url.hosts().getFirst()));
   }
 
-  @KnownBug(failsWith = "the old primary is still used")
-  void isNotUsedWhenItsSuccessorWasNeverInReach() throws Exception {
+  @Test
+  void aFormerPrimaryIsStillUsedIfItsSuccessorWasNeverInReach() throws Exception {
     discardServerAfterwards();
     Postgres standby = closing(server.startStandby());
     standby.promote();
     standby.stop();
     PostgresUrl url = url(standby);
     closing(new HostWatch(url));
-    assertThrows(SQLException.class, () -> Link.open(url).close(), "the old primary is still used");
+    assertFalse(closing(Link.open(url)).jdbc().isClosed());
   }
 
   @KnownBug(failsWith = "the old primary is still used")

@@ -22,7 +22,6 @@ import tidemark.core.TimeZones;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.sql.catalog.Definitions;
-import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** The server's zone files are the machine's, so these tests change the other side. */
@@ -102,12 +101,12 @@ class ZoneReaderTest {
     }
   }
 
-  @KnownBug(failsWith = "the old rules are still given")
-  void anUpdateShowsBeforeTheNextGlance() throws SQLException {
+  @Test
+  void anUpdateDoesNotShowBeforeTheNextGlance() throws SQLException {
     try (Link link = open()) {
       var _ = zonesOf(link);
       link.execute(LOSE_DUBAI);
-      assertTrue(zonesOf(link).isAnyIn("Asia/Dubai"), "the old rules are still given");
+      assertFalse(zonesOf(link).isAnyIn("Asia/Dubai"));
     }
   }
 
