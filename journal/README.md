@@ -69,6 +69,8 @@ model, which had not written the code in question.
 - [Stale saves: ask the log and PostgreSQL](stale-saves-by-log-and-probe.md), which supersedes [a second look at what a
   transaction has read](lost-updates.md), [proving a write independent](proving-writes-independent.md) and [five stricter
   rules](refusing-more-after-a-stale-read.md)
+- [Asking PostgreSQL what a statement has changed](the-probe.md)
+- [One path for a commit](one-path-for-a-commit.md)
 - [Naming a row's first commit within a seal](first-commit-in-a-seal.md)
 - [Judging the check of stale saves by its rule](judging-stale-saves.md)
 - [One connection for both kinds of database](one-connection.md)

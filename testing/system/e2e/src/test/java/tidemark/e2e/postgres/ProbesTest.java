@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.passthrough.wire.FramedMessage;
 
 /** A session with a stale row cannot tell that its other statements are probed. */
+@SharesCluster
 class ProbesTest {
   private static final String SCHEMA =
       """
@@ -98,8 +99,7 @@ class ProbesTest {
 
   @Test
   void aRefusalTakesThePlaceOfTheTagOfACopy() throws Exception {
-    try (RawClient client = withStaleRow()) {
-      fronted.direct("DELETE FROM cart");
+    try (RawClient client = withStaleRow("DELETE FROM cart")) {
       client.send(query("COPY cart FROM STDIN"));
       client.until("G");
       client.send(RawClient.copyData("1\t0\n"), RawClient.copyDone());
@@ -140,11 +140,16 @@ class ProbesTest {
   }
 
   private static RawClient withStaleRow() throws Exception {
+    return withStaleRow("UPDATE cart SET n = 9");
+  }
+
+  private static RawClient withStaleRow(String missedWrite) throws Exception {
     reset();
+    fronted.settle();
     fronted.awaitCached(READ);
     RawClient client = new RawClient(fronted.port(Fronted.FAR), "app");
     try (Gate gate = fronted.gate().holdLog()) {
-      fronted.direct("UPDATE cart SET n = 9");
+      fronted.direct(missedWrite);
       gate.seal();
       assertEquals("0", valuesIn(client.run(READ)));
     }
