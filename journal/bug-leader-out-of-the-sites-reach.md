@@ -8,4 +8,7 @@
 
 **Fix.** None has been built. Followers could tell the leader of sites that ask them for it in vain. That needs a rule for two sites that each reach another replica, or the lead would change hands without end.
 
+A follower could instead carry a site's packets to the leader, as [a transit](through-another-site.md) does, so that the lead never moves. By reading, that takes three things. The carrier must share the node's UDP port, or every firewall needs a new rule.
+A cache must open such ways only once its own is silent, since 750 caches would otherwise keep 1,500 at each replica. And the simulator has no QUIC, so the test below would need a model of it, and the real test belongs in `TransitTest`.
+
 **Test.** `SimulationTest.sitesDoWithoutALeaderThatTheyCannotReach` is known to fail, and `sitesDoWithoutAFollowerThatTheyCannotReach` is its control.
