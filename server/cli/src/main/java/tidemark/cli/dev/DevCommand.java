@@ -39,6 +39,7 @@ public final class DevCommand implements Callable<Integer> {
   public static final String DEFAULT_DIR = ".tidemark/dev";
 
   private static final Logger LOG = LoggerFactory.getLogger(DevCommand.class);
+  private static final Duration USUAL_START = Duration.ofSeconds(15);
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
 
   @Mixin private DevOptions options = new DevOptions();
@@ -123,6 +124,9 @@ public final class DevCommand implements Callable<Integer> {
   private static void start(Cluster cluster, String role) throws IOException, InterruptedException {
     cluster.start(cluster.withRole(role), NodeFaults.NONE);
     for (NodeProcess node : cluster.withRole(role)) {
+      if (role.equals(Cluster.DB)) {
+        node.explainDelay(USUAL_START);
+      }
       node.awaitHttp("/readyz", READY_TIMEOUT);
     }
   }

@@ -2,9 +2,11 @@ package tidemark.cli.dev;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -12,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -173,18 +176,36 @@ final class NodeProcess {
     }
   }
 
+  /** Prints why the node does not serve, if it still does not after so long. */
+  void explainDelay(Duration patience) throws InterruptedException {
+    if (!Waiting.until(patience, () -> !isAlive() || answers("/readyz"))) {
+      ask("/readyz")
+          .filter(Answer::isRefusal)
+          .ifPresent(answer -> System.out.printf("waiting for %s: %s%n", place.name, answer.text));
+    }
+  }
+
+  private record Answer(boolean isRefusal, String text) {}
+
   private boolean answers(String path) {
+    return ask(path).filter(answer -> !answer.isRefusal).isPresent();
+  }
+
+  private Optional<Answer> ask(String path) {
     try {
       URI uri = URI.create("http://" + Ports.HOST + ":" + place.httpPort() + path);
       HttpURLConnection http = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
       http.setReadTimeout(5_000);
       try {
-        return http.getResponseCode() == HttpURLConnection.HTTP_OK;
+        boolean isRefusal = http.getResponseCode() != HttpURLConnection.HTTP_OK;
+        InputStream body = http.getErrorStream();
+        String text = body == null ? "" : new String(body.readAllBytes(), StandardCharsets.UTF_8);
+        return Optional.of(new Answer(isRefusal, text.strip()));
       } finally {
         http.disconnect();
       }
     } catch (IOException _) {
-      return false;
+      return Optional.empty();
     }
   }
 

@@ -7,11 +7,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
 import tidemark.harness.Session;
+import tidemark.testkit.FreePorts;
 import tidemark.testkit.Postgres;
 
 /** A home node's file names another server, which has the same database and roles. */
@@ -154,6 +157,40 @@ class WrongPostgresTest {
         standby.promote();
         Eventually.expect("a write", () -> write(machines, CACHE, 2));
         assertEquals("2", stored(standby));
+      }
+    }
+  }
+
+  @Test
+  void devSaysHowToMoveItsFolderToAnotherServer(@TempDir Path dir) throws Exception {
+    try (Postgres first = Postgres.startLogical(Postgres.versions().getLast());
+        Postgres next = Postgres.startLogical(Postgres.versions().getLast())) {
+      List<String> flags = List.of("--sites=eu=2", "--nodes=1", "--memory=64m", "--postgres");
+      String[] atFirst =
+          Stream.concat(flags.stream(), Stream.of(Machines.url(first))).toArray(String[]::new);
+      try (DevCluster cluster = DevCluster.start(dir, atFirst)) {
+        awaitRecord(Path.of(cluster.node("db-1").dataDir(), "TIMELINES"));
+      }
+      ProcessBuilder again =
+          Programs.tidemark("dev", "--dir=" + dir, "--base-port=" + FreePorts.block());
+      again.command().addAll(flags);
+      again.command().add(Machines.url(next));
+      Path output = dir.resolve("again.out");
+      Process dev = Programs.start(again, output);
+      try {
+        Eventually.within(
+            DevCluster.READY_TIMEOUT,
+            "the advice",
+            () -> Files.readString(output).contains("adopt --id="));
+        String id = Files.readString(output).replaceFirst("(?s).*adopt (--id=\\w+).*", "$1");
+        Programs.run(Programs.tidemark("postgres", "adopt", id, Machines.url(next)))
+            .requireSuccess();
+        Eventually.within(
+            DevCluster.READY_TIMEOUT,
+            "dev to be ready",
+            () -> Files.readString(output).contains("\nready"));
+      } finally {
+        Programs.kill(dev);
       }
     }
   }
