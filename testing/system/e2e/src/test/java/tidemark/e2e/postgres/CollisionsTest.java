@@ -132,7 +132,9 @@ class CollisionsTest {
     return "node".equals(reader.parameters.get("tidemark.source"));
   }
 
+  /** No read so far misses the write, or a blind update of its row would be refused. */
   private static void stallAnd(String write) throws Exception {
+    fronted.closeReads();
     fronted.cluster().fault("stall", "eu");
     fronted.direct(filled(write));
   }

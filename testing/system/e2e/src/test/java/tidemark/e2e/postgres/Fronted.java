@@ -153,7 +153,8 @@ record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
 
   /**
    * Waits until the pool is idle, home has read the catalog, and the far site has every commit so
-   * far and knows its token. Home looks at the catalog before it gives a token.
+   * far and knows its token. No earlier read then makes a row stale for a later write. Home looks
+   * at the catalog before it gives a token.
    */
   void settle() throws Exception {
     awaitIdlePool();
@@ -161,6 +162,7 @@ record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
     Eventually.expect(
         "a statement to pass through",
         () -> {
+          closeReads();
           token.set(positionThrough(FAR));
           return true;
         });

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.passthrough.wire.FramedMessage;
 
 /** A name of over 63 bytes is shortened with a notice, wherever its statement runs. */
+@SharesCluster
 class LongNamesTest {
   private static final String SCHEMA =
       "CREATE TABLE job (id int PRIMARY KEY); INSERT INTO job VALUES (1)";

@@ -31,6 +31,7 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.testkit.Postgres;
 
 /** {@code pg_cancel_backend} and {@code pg_terminate_backend} take the process id of a login. */
+@SharesCluster
 class SignalsTest {
   private static final String SCHEMA = "CREATE TABLE job (id int PRIMARY KEY)";
   private static final String ROLES =
