@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import tidemark.simulator.Promise;
 
 /**
@@ -46,6 +47,17 @@ public final class History {
   public boolean hasMigrated() {
     long first = at(0).contents.catalogVersion();
     return moments.stream().anyMatch(moment -> moment.contents.catalogVersion() != first);
+  }
+
+  /** The names that any table of this name has had or has come to have. */
+  public Set<String> namesakesOf(String name) {
+    Set<Long> oids =
+        moments.stream().map(moment -> moment.contents.table(name).oid).collect(Collectors.toSet());
+    return moments.stream()
+        .flatMap(moment -> moment.contents.tables().values().stream())
+        .filter(table -> oids.contains(table.oid))
+        .map(table -> table.name)
+        .collect(Collectors.toSet());
   }
 
   /** The last commit that had been confirmed by then. */

@@ -85,7 +85,10 @@ final class Deployment {
     /** The writes that this process has confirmed to sessions that share a token, in that order. */
     final List<Integer> confirmed = new ArrayList<>();
 
-    /** The reads of one row by its key that this process has answered, on any session. */
+    /**
+     * The reads that seek rows by their keys, as joins do too, and that this process has answered,
+     * on any session.
+     */
     final List<Loaded.Load> readsByKey = new ArrayList<>();
 
     Door(SimNode node, SqlPort port, BooleanSupplier hasCatalog) {

@@ -2,6 +2,7 @@ package tidemark.simulator.routed;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -80,7 +81,7 @@ final class Loaded {
             writesBefore,
             answerAt);
     loads.add(load);
-    if (query.query() == Query.ONE) {
+    if (query.query() == Query.ONE || query.query() == Query.JOINED) {
       readsByKeyOfCache.add(load);
     }
   }
@@ -96,11 +97,12 @@ final class Loaded {
     if (!error.is("40001") || !detail.matches()) {
       return false;
     }
-    String table = detail.group("table");
+    // The error has the name that the read knew, and a migration may have swapped that since.
+    Set<String> names = history.namesakesOf(detail.group("table"));
     List<Edit> edits =
         writes.stream()
             .flatMap(write -> history.editsOf(write).stream())
-            .filter(edit -> edit.table().equals(table))
+            .filter(edit -> names.contains(edit.table()))
             .toList();
     List<Load> suspects =
         Stream.of(
@@ -108,7 +110,7 @@ final class Loaded {
                 answeredSince(earlier, sentNanos, STALE_NANOS),
                 answeredSince(readsByKeyOfCache, sentNanos, STALE_FOR_OTHERS_NANOS))
             .flatMap(some -> some)
-            .filter(load -> load.query.reads(table))
+            .filter(load -> names.stream().anyMatch(load.query::reads))
             .toList();
     if (detail.group("whole") != null) {
       boolean mayLackKeys = history.hasMigrated() || context.explains("72000");
@@ -120,7 +122,8 @@ final class Loaded {
             load ->
                 key == null
                     ? barsInsert(load, edits)
-                    : isStaleFor(load, table, Integer.parseInt(key), edits));
+                    : names.stream()
+                        .anyMatch(name -> isStaleFor(load, name, Integer.parseInt(key), edits)));
   }
 
   private static Stream<Load> answeredSince(List<Load> all, long nowNanos, long spanNanos) {
