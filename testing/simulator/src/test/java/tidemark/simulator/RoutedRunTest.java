@@ -9,7 +9,6 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import tidemark.simulator.routed.FallingBack;
 import tidemark.simulator.routed.RoutedRun;
-import tidemark.testkit.KnownBug;
 
 class RoutedRunTest {
   private static final int SEEDS = 15;
@@ -70,7 +69,8 @@ class RoutedRunTest {
     assertTrue(RoutedRun.run(213).getOrDefault("answers from postgres", 0L) > 0);
   }
 
-  @KnownBug(failsWith = "ANSWER_IN_TIME")
+  /** This seed once showed a late write. That bug is still open, but no known seed shows it now. */
+  @Test
   void aWriteIsAnsweredInTimeThroughRepeatedRestartsAndAPowerLoss() {
     assertTrue(RoutedRun.run(3629).getOrDefault("primaries started", 0L) > 0);
   }
