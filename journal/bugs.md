@@ -12,6 +12,7 @@ among [the known issues](../docs/known-issues.md).
 - [`backup` and `restore` succeeded on damaged and incomplete copies](bug-unchecked-backups.md)
 - [`CLOSE ALL` left a site's portal open](bug-close-all-left-a-sites-portal.md)
 - [`FETCH ABSOLUTE` gave a later row of a half-fetched portal](bug-portal-lost-its-row-numbers.md)
+- [Ending a stalled node's processes could show a commit that no standby had](bug-eviction-before-the-standbys-wait.md)
 - [`idle_session_timeout` ended a session that was never idle](bug-idle-timeout-of-a-resting-connection.md)
 - [`lastval()` failed once a full pool had handed its connection on](bug-lastval-in-a-full-pool.md)
 - [`lastval()` gave the id of an earlier insert](bug-lastval-of-an-earlier-insert.md)

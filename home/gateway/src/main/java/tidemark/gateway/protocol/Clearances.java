@@ -67,13 +67,15 @@ final class Clearances {
     return clearance.insertions().stream().anyMatch(insertion -> insertion.place() == Place.APART);
   }
 
-  FramedMessage inQuery(FramedMessage query) {
+  FramedMessage inQuery(FramedMessage query, boolean isInBlock) {
     if (query.type() != 'Q' || !query.isLast()) {
       return query;
     }
     String sql = FramedMessage.string(query.body());
     Clearance clearance = find(sql);
-    if (clearance.insertions().isEmpty() || isApart(clearance)) {
+    if (clearance.insertions().isEmpty()
+        || isApart(clearance)
+        || (!isInBlock && NameResets.isOneLocalSet(sql))) {
       return query;
     }
     asked = sql;

@@ -50,6 +50,19 @@ final class Course {
     return standing == Standing.NONE || standing == Standing.BOUND;
   }
 
+  /** Says what a statement that is next lets the probe run before it. */
+  Probe.Approach approachTo(Verb verb) {
+    boolean isAtEase =
+        switch (standing) {
+          case NONE, BOUND -> verb == Verb.WRITE || verb == Verb.COPY;
+          // One that has to run alone ends its transaction, so another may follow it.
+          case IMPLICIT -> verb.mayChangeRows();
+          case BLOCK -> verb.mayWrite();
+          case FAILED_BLOCK -> false;
+        };
+    return isAtEase ? Probe.Approach.IN_PLACE : Probe.Approach.APART;
+  }
+
   void onPrepare(Note.Prepare prepare) {
     ByteBuffer body = ByteBuffer.wrap(prepare.parse()).position(FramedMessage.HEADER_BYTES);
     String name = FramedMessage.string(body);

@@ -14,7 +14,6 @@ import tidemark.gateway.connection.ServerConnection;
 import tidemark.gateway.effects.Code;
 import tidemark.gateway.effects.Effect;
 import tidemark.gateway.effects.Lookout;
-import tidemark.gateway.effects.Statement;
 import tidemark.gateway.lending.Pool;
 import tidemark.gateway.session.Restoration;
 import tidemark.gateway.session.SessionState;
@@ -49,11 +48,12 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** Only a few notices of these levels follow a Query's last completion, such as its duration. */
   private static final Set<String> OF_LOG = Set.of("LOG", "DEBUG");
 
-  private static final int MAX_HELD = 16;
+  /**
+   * The client has heard from its own statement that names are shortened, or that no block is open.
+   */
+  private static final Set<String> TOLD_ALREADY = Set.of("42622", "25P01");
 
-  /** In these, the second byte of a character can look like a backslash. */
-  private static final Pattern HIDES_BACKSLASH =
-      Pattern.compile("SJIS|SHIFT_JIS_2004|BIG5|GBK|UHC|GB18030|JOHAB");
+  private static final int MAX_HELD = 16;
 
   private static final Note LOST_STATE =
       new Note.Ended(
@@ -128,6 +128,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private final Hurry hurry;
   final Proving proving;
   final Probe probe;
+  private final CommitPath commitPath;
   Transaction transaction;
   Group group = new Group();
   private Copy copy = Copy.NONE;
@@ -167,6 +168,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     transaction = new Transaction(pool, connection, state);
     proving = new Proving(pool, connection, this, clearances);
     probe = new Probe(pool, connection, site, this);
+    commitPath = new CommitPath(connection, this);
     connection.handOver(this);
   }
 
@@ -346,8 +348,8 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       }
       return true;
     }
-    boolean wantsHold = wantsHold(message);
-    Script script = wantsHold ? scriptOf(message) : null;
+    boolean wantsHold = commitPath.wantsHold(message);
+    Script script = wantsHold ? commitPath.scriptOf(message) : null;
     boolean mayTell =
         script != null
             && (message.type() == 'F' || transaction.transcript().mayTellProtocols(message));
@@ -371,11 +373,12 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     FramedMessage request =
         clearances.inQuery(
             pool.lastValues.answerInPlace(
-                message, connection, state.session, transaction.transcript()::namedConsequences));
+                message, connection, state.session, transaction.transcript()::namedConsequences),
+            course.isInBlock());
     if (script != null && !request.equals(message)) {
       script = Script.of(FramedMessage.string(request.body()));
     }
-    if (script == null || !mustHold(script)) {
+    if (script == null || !commitPath.mustHold(script)) {
       probe.drop();
       endGroup(request);
     } else {
@@ -386,68 +389,6 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
               connection, this, clearances, request, script, script.suitsExtendedQuery(mayTell));
     }
     return true;
-  }
-
-  /** Whether a Query or a FunctionCall may have something to be probed or to be held. */
-  private boolean wantsHold(FramedMessage request) {
-    return !request.isLast()
-        || probe.expectsTables()
-        || probe.owesTriggers()
-        || proving.presumesLoneQuery()
-        || transaction.transcript().mayWrite(request);
-  }
-
-  /** Null if there is no telling where its statements or its transactions end. */
-  private @Nullable Script scriptOf(FramedMessage request) {
-    // PostgreSQL's versions differ on whether it commits what has been executed before it.
-    if (!request.isLast() || (group.portals() == Group.Portals.CLIENTS && !course.isInBlock())) {
-      return null;
-    }
-    if (request.type() == 'F') {
-      return Script.of("SELECT");
-    }
-    String sql = FramedMessage.string(request.body());
-    if (Statement.readsAlikeAlways(sql)) {
-      return Script.of(sql);
-    }
-    boolean isReadAlike =
-        sql.indexOf('\\') < 0
-            || ("on".equals(connection.reported.get("standard_conforming_strings"))
-                && !HIDES_BACKSLASH
-                    .matcher(connection.reported.getOrDefault("client_encoding", ""))
-                    .matches());
-    Script script = isReadAlike ? Script.of(sql) : null;
-    // PostgreSQL reads all of a text under the settings with which it began.
-    return script == null
-            || (!Script.arePlainAfterFirst(script.pieces())
-                && transaction.transcript().consequencesOf(sql).has(Effect.CHANGES_SYNTAX))
-        ? null
-        : script;
-  }
-
-  private boolean mustHold(Script script) {
-    List<Script.Piece> pieces = script.pieces();
-    if (pieces.isEmpty()) {
-      return false;
-    }
-    Script.Piece first = pieces.getFirst();
-    boolean commits = pieces.size() > 1 || !first.leavesBlock(course.isInBlock());
-    return probe.isExpecting()
-        || (probe.owesTriggers() && pieces.stream().anyMatch(piece -> piece.first().commits()))
-        || (commits && pieces.stream().anyMatch(Script.Piece::mayWrite));
-  }
-
-  /** Says what a statement that is next lets the probe run before it. */
-  Probe.Approach approachTo(Verb verb) {
-    boolean isAtEase =
-        switch (course.standing()) {
-          case NONE, BOUND -> verb == Verb.WRITE || verb == Verb.COPY;
-          // One that has to run alone ends its transaction, so another may follow it.
-          case IMPLICIT -> verb.mayChangeRows();
-          case BLOCK -> verb.mayWrite();
-          case FAILED_BLOCK -> false;
-        };
-    return isAtEase ? Probe.Approach.IN_PLACE : Probe.Approach.APART;
   }
 
   /**
@@ -484,7 +425,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   private boolean offerExtended(FramedMessage message) {
-    if (holdsBack(message)) {
+    if (commitPath.holdsBack(message)) {
       return false;
     }
     if (message.type() == 'S') {
@@ -527,63 +468,6 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     return true;
   }
 
-  /** Whether a message of an extended query has to wait for a probe, or is a commit that has to. */
-  private boolean holdsBack(FramedMessage message) {
-    if (awaited.skips()) {
-      return false;
-    }
-    char type = message.type();
-    if (type == 'S' ? !course.isInBlock() : type == 'E' && course.verbOf(message).commits()) {
-      return holdsBackCommit(message);
-    }
-    if ((type != 'B' && type != 'E') || Group.isOurs(FramedMessage.string(message.body()))) {
-      return false;
-    }
-    Verb verb = course.verbOf(message);
-    if (type == 'E') {
-      return !probe.isReady(approachTo(verb))
-          || (verb == Verb.PROCEDURE && !course.isInBlock() && probe.weighsProcedure());
-    }
-    // No transaction of ours could come between the Bind and the Execute.
-    Note.Suspects ahead =
-        course.standing() == Course.Standing.NONE && approachTo(verb) == Probe.Approach.APART
-            ? suspectsAhead()
-            : null;
-    return ahead != null && probe.measuresAhead(ahead);
-  }
-
-  private Note.@Nullable Suspects suspectsAhead() {
-    for (FramedMessage message : owner.ahead()) {
-      if (noteIn(message) instanceof Note.Suspects suspects) {
-        return suspects;
-      } else if ("EQFS".indexOf(message.type()) >= 0) {
-        break;
-      }
-    }
-    return null;
-  }
-
-  private boolean holdsBackCommit(FramedMessage commit) {
-    boolean awaitsWrite =
-        awaited.anyMatch(request -> request.type() == 'E') && transaction.mayHaveWritten();
-    if (commit.type() == 'S' && (awaitsWrite || probe.owesTriggers())) {
-      group.holdSync();
-    }
-    if (awaitsWrite || probe.owesTriggers()) {
-      if (!isDrained()) {
-        return true;
-      }
-      if (commit.type() != 'S') {
-        releaseCompletion();
-      }
-    }
-    if (probe.holdsBackCommit()) {
-      return true;
-    }
-    group.rollsBackFailure = false;
-    return false;
-  }
-
   private void execute(FramedMessage execute) {
     Verb verb = course.verbOf(execute);
     if (Group.isOurs(FramedMessage.string(execute.body()))) {
@@ -623,6 +507,10 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       connection.send(FramedMessage.FLUSH);
       drains = true;
     }
+  }
+
+  boolean awaitsExecute() {
+    return awaited.anyMatch(request -> request.type() == 'E');
   }
 
   /** Gives whether all has been answered, and has it answered otherwise. */
@@ -860,8 +748,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       onReady(message);
       return;
     }
-    if (type == 'N' && sent.onAnswer != null && message.field('C').equals("42622")) {
-      // The client heard that its statement's names are shortened when it prepared that.
+    if (type == 'N' && sent.onAnswer != null && TOLD_ALREADY.contains(message.field('C'))) {
       return;
     }
     if (sent.onAnswer != null && "123tTnC".indexOf(type) >= 0) {

@@ -240,13 +240,13 @@ final class HeldQuery {
 
   private Probe.Approach approachTo(Script.Piece piece) {
     if (request.type() == 'F' || isExtended) {
-      return exchange.approachTo(piece.first());
+      return exchange.course.approachTo(piece.first());
     }
     boolean mayNeedFirstPlace =
         (piece.has(Verb.BEGIN) || piece.has(Verb.PRELUDE)) && !piece.first().endsTransaction();
     return exchange.course.isAtStart() || mayNeedFirstPlace || !piece.mayChangeRows()
         ? Probe.Approach.APART
-        : exchange.approachTo(Verb.WRITE);
+        : exchange.course.approachTo(Verb.WRITE);
   }
 
   /** The unnamed statement is gone afterwards, as it is after a Query. */

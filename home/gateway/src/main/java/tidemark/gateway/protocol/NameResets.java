@@ -40,6 +40,14 @@ record NameResets(List<Insertion> insertions, List<Boolean> sets) {
     return found.insertions.isEmpty() ? NONE : found;
   }
 
+  /** Outside a block that only warns, which it would not beside a statement of ours. */
+  static boolean isOneLocalSet(String sql) {
+    Script script = Script.of(sql);
+    return script != null
+        && script.statements().size() == 1
+        && String.join(" ", script.statements().getFirst().words()).startsWith("set local ");
+  }
+
   private void search(String sql, int offset, boolean isNested, String name) {
     List<String> words = new ArrayList<>();
     String body = "";

@@ -74,6 +74,26 @@ class ResetNameTest {
     }
   }
 
+  @Test
+  void aLocalResetOutsideABlockWarnsOnce(@TempDir Path dir) throws Exception {
+    try (Fronted fronted = Fronted.start(dir, 4, 1, "CREATE TABLE sale (id int PRIMARY KEY)")) {
+      fronted.trustEveryone();
+      fronted.awaitLocal("SELECT id FROM sale");
+      for (boolean isSimple : List.of(true, false)) {
+        assertEquals(
+            resetLocally(isSimple, fronted.server().port()),
+            resetLocally(isSimple, fronted.port(Fronted.FAR)));
+      }
+    }
+  }
+
+  private static List<String> resetLocally(boolean isSimple, int port) throws IOException {
+    try (RawClient client = new RawClient(port, "app", "application_name", "till")) {
+      Groups.send(client, isSimple, "SET LOCAL application_name TO DEFAULT");
+      return client.until("Z");
+    }
+  }
+
   private static List<String> repliesTo(String block, boolean isSimple, int port)
       throws IOException {
     try (RawClient client = new RawClient(port, "app", "application_name", "Jo's till")) {
