@@ -46,10 +46,12 @@ A cache now answers only after it has raised its floor, so the check that made r
 
 We had overlooked that the application at home now gets pages to serve. Our own booking example answered those with 404, which its test met only when a new cluster's relay could not yet vouch. It now serves them, and the test always asks for one.
 
+We have not yet measured, on real processes, the messages of ten caches or the reads beside a paused one.
+
 What is given up: a client that returns no cookie, and a commit after the response's head, have only the 2 s bound while a cache is late.
 
 ## Tests that changed
 
-- `SharedTokensTest` and `RollTest` tested the leases and the roll. The former now tests the notices and counts their messages. `ProofHoldersTest` pauses, isolates and adds caches and changes the leader, and checks every 10 ms that a relay which vouches has overlooked no proof.
+- `SharedTokensTest` and `RollTest` tested the leases and the roll. The former now tests the notices and counts their messages. `ProofHoldersTest` pauses, isolates and adds caches and changes the leader, and checks every 10 ms that a relay which vouches has overlooked no proof. With home's bit ignored, 25 of its 30 seeds fail.
 - `HoldTest`, the forwarding `FaultsTest` and `ForwardingTest` demanded a fresh read at every cache. They now demand that or the cookie. In `FaultsTest` a cache's lag used to last for ever, which would have sent nearly every user home and left nothing to check, so it now ends. Its application no longer commits after its head, which `HoldTest` still checks in a healthy site.
 - `SharedWritesTest` and `LoginStateTest` hand the token to the other cache. The test that a neighbour hears without the log would now be a race, so it has moved to `SharedTokensTest`.
