@@ -59,4 +59,5 @@ A row that is gone cannot say who deleted it. A deferred trigger that was made s
 A procedure that may commit, and a simple query over 1 MB, cannot be probed, and so fail beside any stale row.
 
 **Tests.** `RowSearchTest` runs the queries on PostgreSQL 15 and 18. `ProbesTest` compares a session that has a stale row
-with a direct one.
+with a direct one. `OwnWritesTest.randomTransactionsSeeWhatPostgresShows` had avoided refusals by never committing. They
+now come at the write, so it closes its reads before another session writes, and still compares every reply.

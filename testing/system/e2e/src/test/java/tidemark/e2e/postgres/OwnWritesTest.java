@@ -163,7 +163,7 @@ class OwnWritesTest {
     }
   }
 
-  private static int play(int number) throws IOException {
+  private static int play(int number) throws Exception {
     Random random = new Random(Long.getLong("seed", 1) * PROGRAMS + number);
     Function<List<String>, String> draw =
         all ->
@@ -173,10 +173,13 @@ class OwnWritesTest {
     try (Twins session = new Twins(number, fronted.port(Fronted.FAR));
         Twins other = new Twins(number, fronted.server().port())) {
       for (int i = 0; i < Integer.getInteger("transactions", 6); i++) {
+        // A read that is still open would count the other's next commit as missed.
+        fronted.closeReads();
         other.run(draw.apply(random.nextInt(3) == 0 ? MIGRATIONS : WRITES));
         session.run("BEGIN");
         session.run("SAVEPOINT a");
         for (int step = 0; step < 4; step++) {
+          fronted.closeReads();
           // The write's token covers this, so no read may miss it.
           other.run(
               draw.apply(
@@ -194,7 +197,6 @@ class OwnWritesTest {
             localReads += session.isLocal() ? 1 : 0;
           }
         }
-        // A commit may rightly fail, for overwriting what the other session wrote after a read.
         session.run("ROLLBACK");
       }
     }
