@@ -38,7 +38,8 @@ A lone simple `UPDATE` took this much of PostgreSQL's processor, in microseconds
 
 We expected an extended query to differ only by a stray `$1` and by microseconds in `statement_timestamp()`. The generator
 of sessions found in its first run that the rows of a rule's `SELECT` reach only a simple query, as for
-`UPDATE pg_settings`. A statement that names such a rule, `statement_timestamp()` or a parameter now goes as a piece.
+`UPDATE pg_settings`. Another test found the unnamed portal in `pg_cursors`. A statement that names such a rule, that
+view, `statement_timestamp()` or a parameter now goes as a piece.
 
 One of its programs then lost its session, which looked like a fault of the new path. The programs had only become faster.
 A connection was still reserved for the last one's `currval`, so the pool of two closed one whose session could not go on

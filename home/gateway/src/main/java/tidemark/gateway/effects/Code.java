@@ -145,6 +145,11 @@ public final class Code {
     return settings.contains(setting) || localSettings.contains(setting);
   }
 
+  /** Whether it names a relation itself, and not only through the catalog's code. */
+  public boolean reads(String relation) {
+    return names.contains(new Name(Use.READ, relation));
+  }
+
   public boolean has(Effect effect) {
     return effects.contains(effect);
   }

@@ -107,7 +107,9 @@ public final class Transcript {
     Consequences spelled = graphBefore.spelledConsequencesOf(own);
     return spelled.has(Effect.FIRES_RULE)
         || spelled.has(Effect.TIMES_STATEMENT)
-        || own.has(Effect.RUNS_PREPARED);
+        || own.has(Effect.RUNS_PREPARED)
+        // It lists the unnamed portal only of an extended query.
+        || own.reads("pg_cursors");
   }
 
   private void addQueryPiece(FramedMessage piece) {
