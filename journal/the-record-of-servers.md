@@ -67,10 +67,10 @@ and no timer decides anything but how long a starting cache waits.
 
 ## Cost
 
-- Writes return to a second home after the adoption, and not after the promotion. Adding a host takes one command.
+- Writes return to a second home after the adoption, and not after the promotion. Adding a host takes one command, and so does a failover to an unlisted one, which looks just like staging.
 - Three rare events now need an adoption. One is a failover and a `pg_upgrade` that no node saw. Another is an unseen
   promotion of a standby that lacks the last adoption. The third is a restart under a name that the record lacks.
-- `PrimaryChoice` and `HomeChoice` went from 1,155 lines to under 580. But about 130 of those moved to `Connections`, and
+- `PrimaryChoice` and `HomeChoice` went from 1,155 lines to 577. But about 130 of those moved to `Connections`, and
   the record, its two holders and the longer seat are new. In all, the product grew by about 200 lines.
 
 ## Tests

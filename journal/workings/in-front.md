@@ -164,6 +164,6 @@ Declare the variable as `record` to avoid that.
 
 ## Following the primary
 
-Each home node keeps the failovers that it knows of in the file `TIMELINES`, and the publication's comment says at which
+Each home node keeps the cluster's record and the highest seat in the file `TIMELINES`, and the publication's comment says at which
 host home uses the database. An address that moves is noticed within a second. A name takes a second more, and a server
 that refuses home's login three more.

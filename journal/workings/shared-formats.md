@@ -5,7 +5,7 @@ Clusters of different releases meet only in PostgreSQL, so these forms must not 
 | What | Form |
 |---|---|
 | Publication | `tidemark`, or `tidemark_cluster_NAME` |
-| Its comment | `Used at HOST:PORT on timeline N in run START after adoption N` |
+| Its comment | `Used at HOST:PORT on timeline N in run START after adoption N`. Once the cluster has [a record](../the-record-of-servers.md), ` of system N, succession N, past timeline N, after [HOSTS]. Record ID generation N of DATABASE at HOSTS` follows. 0.3.1 cannot read that, so `adopt` adds it to no comment that lacks it. |
 | Its function | `PUBLICATION_migrations.tidemark_unpublish(regclass)` |
 | What is taken out | The comment of the publication `tidemark_taken_out` or `tidemark_taken_out_NAME`, in the JSON of `/v1/taken-out` |
 | Slot | `tidemark_` or `tidemark_NAME_`, and the database's oid |
