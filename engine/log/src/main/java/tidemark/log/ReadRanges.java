@@ -9,6 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.core.KeyRange;
 import tidemark.core.Keys;
 import tidemark.sql.Scanned;
 
@@ -16,12 +17,13 @@ import tidemark.sql.Scanned;
  * The ranges that a result was made from, in a few arrays. A search has hundreds, and few are ever
  * looked at again.
  */
-final class ReadRanges extends AbstractList<Scanned> {
+public final class ReadRanges extends AbstractList<Scanned> {
   private static final byte[] NO_DRIVING_KEY = new byte[0];
 
   /** An entry's group takes its low bits, and its scan those above. Later scans count as one. */
   private static final int GROUP_BITS = 24;
 
+  private static final int GROUP_MASK = (1 << GROUP_BITS) - 1;
   private static final int MAX_SCAN = 127;
   private static final int MARK_BYTES = 4;
 
@@ -88,12 +90,29 @@ final class ReadRanges extends AbstractList<Scanned> {
     int group = RecentChanges.group(one.range());
     return group == RecentChanges.NO_GROUP
         ? group
-        : scanOf(one) << GROUP_BITS | (group & ((1 << GROUP_BITS) - 1));
+        : scanOf(one) << GROUP_BITS | (group & GROUP_MASK);
   }
 
   @Override
   public int size() {
     return entries.length;
+  }
+
+  /** Whether any of a read's ranges overlaps another. It spares a search the decoding of most. */
+  public static boolean anyOverlaps(List<Scanned> ranges, KeyRange other) {
+    int group = RecentChanges.group(other);
+    int[] groups =
+        (group != RecentChanges.NO_GROUP && ranges instanceof ReadRanges packed)
+            ? packed.entries
+            : null;
+    for (int i = 0; i < ranges.size(); i++) {
+      boolean mayOverlap =
+          groups == null || groups[i] < 0 || ((groups[i] ^ group) & GROUP_MASK) == 0;
+      if (mayOverlap && ranges.get(i).range().overlaps(other)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   int[] entries() {

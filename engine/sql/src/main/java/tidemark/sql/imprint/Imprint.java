@@ -94,7 +94,8 @@ public final class Imprint {
         .toList();
   }
 
-  List<KeyRange> ranges() {
+  /** Between them they hold every key that it may change, in every index. */
+  public List<KeyRange> ranges() {
     return Arrays.asList(ranges);
   }
 
@@ -107,11 +108,6 @@ public final class Imprint {
       }
     }
     return false;
-  }
-
-  /** False only if no row that it changes has a key in this range, before or after. */
-  public boolean mayReach(KeyRange range) {
-    return Arrays.stream(ranges).anyMatch(range::overlaps);
   }
 
   /** Whether it may delete rows, or give them other primary keys. */

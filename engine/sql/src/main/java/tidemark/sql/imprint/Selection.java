@@ -1,6 +1,7 @@
 package tidemark.sql.imprint;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
@@ -49,8 +50,7 @@ public final class Selection {
   public static @Nullable Selection of(
       Shape shape,
       List<? extends @Nullable Object> arguments,
-      Targets targets,
-      List<String> searchPath) {
+      Function<Command.NamedTable, Targets.@Nullable Target> tables) {
     if (!(Parser.parse(shape).command() instanceof Command.Select select)
         || select.from().isEmpty()
         || !select.groupBy().isEmpty()
@@ -58,8 +58,7 @@ public final class Selection {
       return null;
     }
     String alias = select.from().getFirst().alias();
-    Targets.Target target =
-        targets.find(named.name(), named.schema() == null ? searchPath : List.of(named.schema()));
+    Targets.Target target = tables.apply(named);
     if (target == null) {
       return null;
     }

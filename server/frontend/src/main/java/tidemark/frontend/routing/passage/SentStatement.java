@@ -102,15 +102,16 @@ record SentStatement(
     return client.state.settings.view(client.routing.verdicts);
   }
 
+  /** A table is passed through for a while after some migrations, and may still have marks. */
+  private Targets.@Nullable Target find(String name, List<String> searchPath) {
+    Targets.Target target = targets.find(name, searchPath);
+    Targets asRead = client.reads.lastTargets();
+    return (target != null || asRead == null) ? target : asRead.find(name, searchPath);
+  }
+
   private @Nullable Write asWrite() {
     Shape shape = statement.shape();
-    String name = Imprints.targetOf(shape);
-    Targets.Target target = targets.find(name, view().viewer.searchPath());
-    Targets asRead = client.reads.lastTargets();
-    if (target == null && asRead != null) {
-      // A table is passed through for a while after some migrations.
-      target = asRead.find(name, view().viewer.searchPath());
-    }
+    Targets.Target target = find(Imprints.targetOf(shape), view().viewer.searchPath());
     return target == null
         ? null
         : new Write(
@@ -126,6 +127,14 @@ record SentStatement(
 
   /** Null unless it is a query that starts from such a table. */
   @Nullable Selection asSelection() {
-    return Selection.of(statement.shape(), values, targets, view().viewer.searchPath());
+    return statement.kind() == Statement.Kind.MUTATION
+        ? null
+        : Selection.of(
+            statement.shape(),
+            values,
+            named ->
+                find(
+                    named.name(),
+                    named.schema() == null ? view().viewer.searchPath() : List.of(named.schema())));
   }
 }

@@ -25,7 +25,8 @@ public sealed interface Extent {
 
   List<Scanned> ranges();
 
-  ScanFilters filters();
+  /** For some of its ranges. */
+  ScanFilters filtersOf(List<Scanned> some);
 
   /** Whether the answer says that there is no such row. */
   boolean showsNone();
@@ -48,9 +49,9 @@ public sealed interface Extent {
 
     /** Another node may have run another plan, which this one's filters do not fit. */
     @Override
-    public ScanFilters filters() {
+    public ScanFilters filtersOf(List<Scanned> some) {
       ScanFilters own = query.filters(call);
-      return ranges.stream().allMatch(query::mayHaveRead) ? own : keepingAll(_ -> Rows.ALL_COLUMNS);
+      return some.stream().allMatch(query::mayHaveRead) ? own : keepingAll(_ -> Rows.ALL_COLUMNS);
     }
 
     /** Whether some row of the answer has all the values of a primary key. */
@@ -89,7 +90,7 @@ public sealed interface Extent {
     }
 
     @Override
-    public ScanFilters filters() {
+    public ScanFilters filtersOf(List<Scanned> some) {
       return keepingAll(scan -> parts.get(scan).columns());
     }
   }

@@ -111,7 +111,7 @@ final class Misses {
         misses.unnamed.add(table);
       }
     }
-    ScanFilters filters = read.extent().filters();
+    ScanFilters filters = read.extent().filtersOf(suspects);
     suspects.forEach(scanned -> misses.search(scanned, filters, sight));
     return misses.marked();
   }

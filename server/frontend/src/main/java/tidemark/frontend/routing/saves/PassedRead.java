@@ -14,12 +14,15 @@ record PassedRead(Selection selection, long rows, long sentNanos, long answeredN
   public boolean shows(Mark mark, byte @Nullable [] row) {
     byte[] key = mark.key();
     if (key == null
-        || mark.table().id() != selection.target().id()
+        || mark.table().oid() != selection.target().oid()
         || mark.read().answeredNanos() - sentNanos > 0) {
       return false;
     }
     boolean exists = mark.missed().exists();
     return (!exists || selection.givesAll(mark.missedAndShown()))
-        && (selection.hasSought(key, exists, rows) || (row != null && selection.keeps(row, rows)));
+        && (selection.hasSought(key, exists, rows)
+            || (row != null
+                && mark.table().id() == selection.target().id()
+                && selection.keeps(row, rows)));
   }
 }

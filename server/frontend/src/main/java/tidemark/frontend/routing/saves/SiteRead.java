@@ -72,8 +72,7 @@ public record SiteRead(
   /** False only if the write changes no row that lies in this read's ranges, or ever has. */
   boolean mayHaveRowsOf(Write write) {
     Table table = targets.catalog().tableOfIndex(write.target().id());
-    return !write.target().table().equals(table)
-        || extent.ranges().stream().anyMatch(scanned -> write.mayReach(scanned.range()));
+    return !write.target().table().equals(table) || write.mayReach(extent.ranges());
   }
 
   @Override
@@ -98,7 +97,7 @@ public record SiteRead(
       boolean isByKey = ranges.size() == 1 && isOneKey(ranges.getFirst().range());
       ranges = isByKey ? ranges : List.of();
     }
-    ScanFilters filters = extent.filters();
+    ScanFilters filters = extent.filtersOf(ranges);
     return ranges.stream().anyMatch(scanned -> shows(scanned, filters, mark, key, row));
   }
 

@@ -1,9 +1,12 @@
 package tidemark.frontend.routing.saves;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
+import tidemark.log.ReadRanges;
+import tidemark.sql.Scanned;
 import tidemark.sql.imprint.Imprint;
 import tidemark.sql.imprint.Targets.Target;
 
@@ -16,8 +19,20 @@ import tidemark.sql.imprint.Targets.Target;
  *     otherwise 0
  */
 public record Write(Target target, @Nullable List<Imprint> imprints, long additions) {
-  boolean mayReach(KeyRange range) {
-    return imprints == null || imprints.stream().anyMatch(imprint -> imprint.mayReach(range));
+  /** False only if no row that it changes has a key in these ranges, before or after. */
+  boolean mayReach(List<Scanned> read) {
+    return imprints == null || anyRange(imprints, range -> ReadRanges.anyOverlaps(read, range));
+  }
+
+  private static boolean anyRange(List<Imprint> imprints, Predicate<KeyRange> test) {
+    for (Imprint imprint : imprints) {
+      for (KeyRange range : imprint.ranges()) {
+        if (test.test(range)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** The one row that it updates; null if it may do anything else. */
@@ -75,7 +90,8 @@ public record Write(Target target, @Nullable List<Imprint> imprints, long additi
   }
 
   private boolean mayChange(Mark.Row row) {
-    return mayReach(KeyRange.prefix(row.table(), row.key()));
+    return imprints == null
+        || anyRange(imprints, range -> range.indexId() == row.table() && range.contains(row.key()));
   }
 
   private boolean mayInsert(Mark.NewRow like) {

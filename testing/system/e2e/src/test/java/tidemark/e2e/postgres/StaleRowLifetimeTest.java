@@ -349,7 +349,8 @@ class StaleRowLifetimeTest extends ShopTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  // Of two Queries in a row, a site cannot tell whether the second waited for the first's answer.
+  @EnumSource(names = "QUERIES_AHEAD", mode = EnumSource.Mode.EXCLUDE)
   void aReadFreesARowOnlyForWritesThatAreSentAfterItsAnswer(Form form) throws Exception {
     for (List<String> whole :
         List.of(List.of(ROW, SAVE), List.of("BEGIN", ROW + " FOR UPDATE", SAVE, "COMMIT"))) {
