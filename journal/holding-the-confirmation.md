@@ -14,6 +14,11 @@ Somebody has to wait, and there are far fewer writes than reads. With `tidemark.
 - The rows of `INSERT ... RETURNING` come with a token of their own, ahead of the commit's. Raising the floor for those would have undone the hold for most inserts of Django and Rails. So it now rises when they leave [the buffer of replies](bug-replies-before-their-commit.md).
 - The notice to the site's other caches leaves after the hold too, so their readers are spared as well.
 
+## What it gains
+
+In [the main job](main-job-with-writes.md) the median read fell from about 5 ms to between 0.3 and 0.7, and the p99 from
+between 15 and 28 ms to between 6 and 17. The median write took 4 to 9 ms longer.
+
 ## Why it is off
 
 A write is promised to return as soon as the database has committed it, and this makes it wait for a log.
