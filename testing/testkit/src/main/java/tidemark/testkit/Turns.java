@@ -69,13 +69,15 @@ public final class Turns implements BeforeAllCallback {
     public void close() throws IOException {
       witness.interrupt();
       cores.close();
-      System.out.printf(
-          "Turn of %s: waited %d s, ran %d s from %tT UTC, longest stall %d ms%n",
-          test.getName(),
-          TimeUnit.NANOSECONDS.toSeconds(waitedNanos),
-          TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
-          start,
-          TimeUnit.NANOSECONDS.toMillis(longestStallNanos));
+      // One write, so that another fork's output cannot split the line.
+      System.out.print(
+          "Turn of %s: waited %d s, ran %d s from %tT UTC, longest stall %d ms%n"
+              .formatted(
+                  test.getName(),
+                  TimeUnit.NANOSECONDS.toSeconds(waitedNanos),
+                  TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
+                  start,
+                  TimeUnit.NANOSECONDS.toMillis(longestStallNanos)));
     }
   }
 }
