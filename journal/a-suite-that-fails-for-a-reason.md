@@ -38,7 +38,7 @@ We measured before choosing a bound. Five end-to-end classes at once kept five c
 
 An end-to-end class claims three cores, a class of the store, the mirror or the transport two, and one with only a PostgreSQL one. A machine with fewer cores runs one class at a time. The clients' module still keeps one cluster between its classes.
 
-**Deadlines.** The tests that hold real processes to a few seconds are marked `@Deadline`, and run in a second pass. They are not strictly alone: one after another they would add about nine minutes. Each class claims eight cores, so four run at once on 32 cores, and one on a small machine. The store's and the mirror's tests stay in their modules' only pass, since every later module waits for those.
+**Deadlines.** The tests that hold real processes to a few seconds are marked `@Deadline`, and run in a second pass. They are not strictly alone: one after another they would add nearly eight minutes. Each class claims eight cores, so four run at once on 32 cores, and one on a small machine. The store's and the mirror's tests stay in their modules' only pass, since every later module waits for those.
 
 **Order.** Classes started in reverse order of their names, so `AbandonedWritesTest`, one of the longest, came late. Surefire can sort by a file of durations, which it overwrites, so the build copies a committed one into its place. That setting would also have changed the order of methods, which we kept.
 
@@ -48,6 +48,8 @@ Each class logs its wait, its time, and the longest that a thread of its JVM wok
 
 `@SharesCluster` heals the cluster before each test, and waits until the pool has lent nothing, a statement has passed through, and the far site has the log up to that statement's token. Home reads the catalog before it gives a token, so no new signal was needed.
 
+[The new check of stale saves](stale-saves-by-log-and-probe.md) brought a race of its own. A read counts as having missed the commits of the next few milliseconds. So a test that reads a row, at once changes it directly, and then updates it through the site may rightly get `40001`. `CollisionsTest` did so in its set-up. `closeReads` has home give the site a position first, and the barrier calls it too.
+
 ## Waiting
 
 `Eventually` swallowed every exception, so a wrong `40001` inside a wait was tried again until it went away. We logged what it swallowed through about 70 classes: only refused connections, `53000` and `57P03`. It now outwaits those kinds and fails at once on any other. Reading the conditions showed seven more waits that expect another error, and these name it.
@@ -56,9 +58,18 @@ Each class logs its wait, its time, and the longest that a thread of its JVM wok
 
 Over 200 tests had names such as `norAStall`, which say nothing in a list of failures. They were renamed, in this journal too.
 
+## Runs of the whole suite
+
+| Commit | Machine | Maven's time | Result |
+|---|---|---|---|
+| 78c12f6a | 32 cores, beside other builds and clusters | 21 min: 9 before the end-to-end tests, 10 in them, and 2 for the deadlines | Eight classes failed. |
+
+That run came just after the rewrite of stale saves and of the commit's path. No thread woke more than 171 ms late, and all tests of deadlines passed. `CollisionsTest` and `OwnWritesTest` failed for the race above. The store's and the mirror's longest classes take 162 and 147 s one after the other, while most cores rest, so that is where the next minutes are.
+
 ## What is left
 
 - Some waits still play a scenario until it comes out as wanted: the convoys, a standby's first answer, and a login that outruns a change of its role. The log is not what they race with, so they need gates in the pool and in the check of logins.
 - Some known bugs of stopped processes and of `FormerPrimaryTest` still loop, and `@KnownBug` still allows three passes.
+- `CollisionsTest.anotherRolesReadsDoNotWait` still plays again, since no gate makes a stale answer last over 2 s.
 - No timeout has been moved from real processes into virtual time.
 - The mirror's `Wait` still swallows every exception.
