@@ -52,6 +52,9 @@ thousands.
   Now a new file counts only if this transaction holds its exclusive lock. `pg_lock_status()` is asked only then.
 - The probe took the write's place in `pg_stat_activity`, just where an operator looks for the holder of a lock. A Parse
   of the write's text as a comment now follows it.
+- We took a row that a policy hides for one that the write could not have changed. A tester sent `UPDATE; RESET` in one
+  query, which hid the row from the search, or made the policy's cast fail. If another kind of statement follows a write
+  in its piece, a table with policies now counts as a whole. A function that does the same inside itself is not noticed.
 
 ## What is left
 

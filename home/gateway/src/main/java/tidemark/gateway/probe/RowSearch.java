@@ -38,7 +38,7 @@ public final class RowSearch {
       pg_catalog.pg_identify_object_as_address('pg_catalog.pg_class'::pg_catalog.regclass, id, number)
       WHERE pg_catalog.has_column_privilege(id, attnum, 'SELECT') AND pg_catalog.has_table_privilege(id, 'SELECT')
         AND pg_catalog.has_schema_privilege(relnamespace, 'USAGE')
-        AND (NOT pg_catalog.row_security_active(id) OR pg_catalog.current_setting('row_security')::pg_catalog.bool)"""
+        AND (NOT pg_catalog.row_security_active(id) OR %%s AND pg_catalog.current_setting('row_security')::pg_catalog.bool)"""
           .formatted(
               SessionSql.hex("object_names[1]"),
               SessionSql.hex("object_names[2]"),
@@ -89,8 +89,13 @@ public final class RowSearch {
     return hit;
   }
 
-  /** The first query, or null if the counters have to settle it. */
-  public @Nullable String columnsSql(boolean mayReadCatalog) {
+  /**
+   * The first query, or null if the counters have to settle it.
+   *
+   * @param trustsPolicies whether the role and the settings are still those of the write. Otherwise
+   *     a policy may hide the rows, or fail.
+   */
+  public @Nullable String columnsSql(boolean mayReadCatalog, boolean trustsPolicies) {
     if (!mayReadCatalog && hit == null && !rows.isEmpty()) {
       hit = rows.getFirst();
     }
@@ -102,7 +107,8 @@ public final class RowSearch {
             .flatMap(it -> it.columns().stream().map(number -> new ColumnId(it.table(), number)))
             .distinct()
             .map(id -> "(%s::pg_catalog.oid, %s)".formatted(id.table, id.number))
-            .collect(joining(", ")));
+            .collect(joining(", ")),
+        trustsPolicies);
   }
 
   public void onColumn(List<@Nullable String> row) {

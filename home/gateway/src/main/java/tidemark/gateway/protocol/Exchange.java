@@ -478,7 +478,8 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     boolean holdsTag = verb == Verb.COPY || probe.willProbe(verb.mayChangeRows());
     send(execute, holdsTag ? Sent.HELD : Sent.CLIENTS);
     onRun(verb);
-    probe.onSent(course.textOf(execute), verb.mayChangeRows(), verb != Verb.COPY);
+    probe.onSent(
+        course.textOf(execute), verb.mayChangeRows(), /* isAlone= */ true, verb != Verb.COPY);
     if (verb == Verb.COPY) {
       copy = Copy.FORESEEN;
     }

@@ -231,6 +231,7 @@ final class HeldQuery {
           script.sql.substring(
               piece.start(), Math.min(piece.end(), piece.start() + Course.SHOWN_CHARS)),
           piece.mayChangeRows(),
+          piece.hasOnlyWritesFromFirst(),
           isExtended && piece.first() != Verb.COPY);
       if (isExtended) {
         exchange.drain();

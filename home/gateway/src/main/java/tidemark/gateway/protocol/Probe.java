@@ -120,6 +120,7 @@ final class Probe {
   private long position;
   private long positionToken;
   private long taggedRows;
+  private boolean endsWithWrite;
   private boolean owesPosition;
   private boolean isRechecked;
   private boolean hasUnprobedTriggers;
@@ -336,15 +337,17 @@ final class Probe {
   /**
    * The statement has been sent.
    *
+   * @param isAlone whether no other kind of statement, which may set something, follows a write
    * @param takesMore whether other messages may follow it before it has been answered
    */
-  void onSent(String sql, boolean mayChangeRows, boolean takesMore) {
+  void onSent(String sql, boolean mayChangeRows, boolean isAlone, boolean takesMore) {
     if (!willProbe(mayChangeRows)) {
       stage = isExpecting() ? Stage.IDLE : stage;
       return;
     }
     hasUnprobedTriggers = true;
     text = sql;
+    endsWithWrite = isAlone;
     stage = Stage.RUNNING;
     if (takesMore) {
       countAfter();
@@ -446,7 +449,7 @@ final class Probe {
   private void describe(List<StaleRows> rows) {
     RowSearch started = new RowSearch(rows, table -> after.since(before, table));
     search = started;
-    ask(Stage.DESCRIBING, started.columnsSql(mayReadCatalog()), started::onColumn);
+    ask(Stage.DESCRIBING, started.columnsSql(mayReadCatalog(), endsWithWrite), started::onColumn);
   }
 
   private boolean mayReadCatalog() {

@@ -52,6 +52,13 @@ final class Script {
       return statements.stream().anyMatch(it -> it.verb.mayChangeRows());
     }
 
+    boolean hasOnlyWritesFromFirst() {
+      return statements.stream()
+          .dropWhile(it -> !it.verb.mayChangeRows())
+          .skip(1)
+          .allMatch(it -> it.verb == Verb.WRITE);
+    }
+
     boolean mayWrite() {
       return statements.stream().anyMatch(it -> it.verb.mayWrite());
     }

@@ -253,7 +253,7 @@ class RowSearchTest {
       ask(refiled, after::onRefiled);
     }
     RowSearch search = new RowSearch(stale, table -> after.since(before, table));
-    String columns = search.columnsSql(mayReadCatalog);
+    String columns = search.columnsSql(mayReadCatalog, /* trustsPolicies= */ true);
     if (columns != null) {
       ask(columns, search::onColumn);
       String rows = search.rowsSql();

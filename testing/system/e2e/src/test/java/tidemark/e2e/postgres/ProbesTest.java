@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.FramedMessage;
 
 /** A session with a stale row cannot tell that its other statements are probed. */
@@ -31,7 +32,12 @@ class ProbesTest {
       CREATE FUNCTION put(int) RETURNS int LANGUAGE sql
         AS 'INSERT INTO cart VALUES ($1, 0) RETURNING id';
       CREATE FUNCTION forget() RETURNS int LANGUAGE plpgsql
-        AS $$BEGIN EXECUTE 'DEALLOC' || 'ATE ALL'; RETURN 2; END$$
+        AS $$BEGIN EXECUTE 'DEALLOC' || 'ATE ALL'; RETURN 2; END$$;
+      CREATE TABLE note (id int PRIMARY KEY, n int, tenant text);
+      INSERT INTO note VALUES (1, 0, 'a');
+      GRANT ALL ON note TO PUBLIC;
+      ALTER TABLE note ENABLE ROW LEVEL SECURITY;
+      CREATE POLICY own ON note USING (tenant = current_setting('app.tenant', true))
       """;
   private static final String READ = "SELECT n FROM cart WHERE id = 1";
 
@@ -40,6 +46,7 @@ class ProbesTest {
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
     fronted = Fronted.start(dir, 1, 8, SCHEMA);
+    fronted.direct("CREATE ROLE clerk LOGIN");
     fronted.trustEveryone();
   }
 
@@ -122,6 +129,24 @@ class ProbesTest {
   }
 
   @Test
+  void aSettingThatIsResetAfterASaveHidesNoRowFromTheProbe() throws Exception {
+    String read = "SELECT n FROM note WHERE id = 1";
+    try (RawClient client = new RawClient(fronted.port(Fronted.FAR), "clerk")) {
+      client.run("SET app.tenant = 'a'");
+      fronted.settle();
+      awaitCached(client, read);
+      try (Gate gate = fronted.gate().holdLog()) {
+        fronted.direct("UPDATE note SET n = 9");
+        gate.seal();
+        assertEquals("0", valuesIn(client.run(read)));
+      }
+      assertEquals(
+          "40001", valuesIn(client.run("UPDATE note SET n = 1 WHERE id = 1; RESET app.tenant")));
+      assertEquals("9", fronted.direct(read));
+    }
+  }
+
+  @Test
   void anOpenTransactionShowsItsWriteAndNotTheProbe() throws Exception {
     try (RawClient client = withStaleRow()) {
       client.run("BEGIN");
@@ -146,14 +171,24 @@ class ProbesTest {
   private static RawClient withStaleRow(String missedWrite) throws Exception {
     reset();
     fronted.settle();
-    fronted.awaitCached(READ);
     RawClient client = new RawClient(fronted.port(Fronted.FAR), "app");
+    awaitCached(client, READ);
     try (Gate gate = fronted.gate().holdLog()) {
       fronted.direct(missedWrite);
       gate.seal();
       assertEquals("0", valuesIn(client.run(READ)));
     }
     return client;
+  }
+
+  /** A session's first read may go home, to confirm its login. */
+  private static void awaitCached(RawClient client, String read) throws Exception {
+    Eventually.expect(
+        "an answer from the cache",
+        () ->
+            valuesIn(client.run(read)).equals("0")
+                && "node".equals(client.parameters.get("tidemark.source")));
+    fronted.closeReads();
   }
 
   /** They end with the other rows that it has committed. */
