@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.testkit.KnownBug;
 
 /** A session with a stale row cannot tell that its other statements are probed. */
 @SharesCluster
@@ -31,6 +32,7 @@ class ProbesTest {
       INSERT INTO cart VALUES (1, 0);
       CREATE FUNCTION put(int) RETURNS int LANGUAGE sql
         AS 'INSERT INTO cart VALUES ($1, 0) RETURNING id';
+      CREATE FUNCTION save() RETURNS void LANGUAGE sql AS 'UPDATE cart SET n = 0';
       CREATE FUNCTION forget() RETURNS int LANGUAGE plpgsql
         AS $$BEGIN EXECUTE 'DEALLOC' || 'ATE ALL'; RETURN 2; END$$;
       CREATE TABLE note (id int PRIMARY KEY, n int, tenant text);
@@ -143,6 +145,22 @@ class ProbesTest {
       assertEquals(
           "40001", valuesIn(client.run("UPDATE note SET n = 1 WHERE id = 1; RESET app.tenant")));
       assertEquals("9", fronted.direct(read));
+    }
+  }
+
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  void aSaveByTheQueryOfAHeldCursorIsRefused() throws Exception {
+    try (RawClient client = withStaleRow()) {
+      assertEquals("40001", valuesIn(client.run("DECLARE c CURSOR WITH HOLD FOR SELECT save()")));
+    }
+  }
+
+  @KnownBug(failsWith = "expected: <> but was: <40001>")
+  void anAdditionToAStaleRowDoesNotFailTheTransactionsWriteToAnother() throws Exception {
+    try (RawClient client = withStaleRow()) {
+      client.run("BEGIN; INSERT INTO cart VALUES (2, -1)");
+      assertTrue(client.run("UPDATE cart SET n = n + 1 WHERE id = 1").contains("C UPDATE 1|"));
+      assertEquals("", valuesIn(client.run("UPDATE cart SET n = 0 WHERE n = -1")));
     }
   }
 
