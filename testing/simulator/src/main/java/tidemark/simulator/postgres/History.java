@@ -60,6 +60,10 @@ public final class History {
         .collect(Collectors.toSet());
   }
 
+  public boolean namesOneTable(String name, int moment, int otherMoment) {
+    return at(moment).contents.table(name).oid == at(otherMoment).contents.table(name).oid;
+  }
+
   /** The last commit that had been confirmed by then. */
   public int confirmedBy(long nanos) {
     int index = last();

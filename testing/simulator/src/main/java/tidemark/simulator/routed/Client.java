@@ -15,13 +15,18 @@ import tidemark.testkit.World;
 final class Client {
   private static final long DEADLINE_NANOS = 5 * Scheduler.SECONDS;
 
-  /** What all the clients of a run share. */
+  /**
+   * What all the clients of a run share.
+   *
+   * @param hasTinyBulks whether a commit of a few rows counts as a bulk change
+   */
   record Context(
       World world,
       History history,
       Diary diary,
       FaultMark faults,
       boolean poolMayFill,
+      boolean hasTinyBulks,
       LongWaits longWaits) {
     /** Whether anything that has happened so far can explain an error. */
     boolean explains(String state) {

@@ -113,7 +113,8 @@ final class Loaded {
             .filter(load -> names.stream().anyMatch(load.query::reads))
             .toList();
     if (detail.group("whole") != null) {
-      boolean mayLackKeys = history.hasMigrated() || context.explains("72000");
+      boolean mayLackKeys =
+          history.hasMigrated() || context.hasTinyBulks() || context.explains("72000");
       return mayLackKeys && !edits.isEmpty() && !suspects.isEmpty();
     }
     String key = detail.group("key");
@@ -184,12 +185,22 @@ final class Loaded {
     for (int write : writes) {
       for (Edit edit : history.editsOf(write)) {
         Promise.NO_LOST_UPDATE.require(
-            !hasMissed(load, edit),
+            !hasMissed(load, edit) || !replacesThatRow(load, edit, history.momentOf(write)),
             () ->
                 "%s gave %s after moment %d, and write %d has committed %s"
                     .formatted(load.query, load.answer, load.confirmed, write, edit));
       }
     }
+  }
+
+  /**
+   * A name may have passed to another table. And the model's writers take no locks, so another may
+   * have deleted the row while the write was under way.
+   */
+  private boolean replacesThatRow(Load load, Edit edit, int commit) {
+    return history.namesOneTable(edit.table(), load.seen, commit)
+        && (valueIn(load.answerAt.apply(load.confirmed), edit.key()).isEmpty()
+            || !valueIn(load.answerAt.apply(Math.max(0, commit - 1)), edit.key()).isEmpty());
   }
 
   /** Whether PostgreSQL could not have given the value that the edit replaces. */

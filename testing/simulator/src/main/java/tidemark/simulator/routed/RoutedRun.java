@@ -64,6 +64,7 @@ public final class RoutedRun {
             diary,
             new FaultMark(),
             setup.clients() > setup.poolSize(),
+            setup.streamLimits().tableRows() < Contents.KEYS,
             new LongWaits(deployment.metrics, diary));
   }
 
