@@ -49,7 +49,13 @@ its speed would show it.
 | The simulator | Another session's `TRUNCATE` or rewrite passed for the statement's own, so that a plain `SELECT` got `40001`. |
 | `GeneratedOutcomesTest` | A session hung if home lost its connection while it probed. |
 
-The simulator's converse failed 22 of its first 37 seeds.
+The simulator's converse failed 22 of its first 37 seeds. Once those faults were mended, 1,100 seeds showed two lost saves. In
+one, a later change of the catalog hid a migration that the read had missed, since only the newest version was looked at. In
+the other, a row whose deletion was missed had been made again, and the site still guarded it only against inserts. One
+upsert was refused as an insert though it updated, and its cause is not known (`simulate --postgres --replay 76`).
+
+Most of the other failures were the judge's own. It had forgotten that a join seeks rows by key, that tables swap names,
+that two rows are a bulk change in some runs, and that the model's writers take no locks.
 
 ## The stories whose outcome has changed
 

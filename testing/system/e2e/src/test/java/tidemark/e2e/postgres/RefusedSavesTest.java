@@ -264,6 +264,15 @@ class RefusedSavesTest extends ShopTest {
     }
   }
 
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  void aRowWhoseDeletionWasMissedStaysStaleIfAnotherHasJustMadeItAgain() throws Exception {
+    try (Visit visit = shop.visit()) {
+      visit.readStale(TOTAL, REMOVE);
+      visit.commitUnseen("INSERT INTO cart (id, total) VALUES (1, 10)");
+      assertEquals(REFUSED, visit.aheadOfLog(() -> visit.errorsOf(SAVE)));
+    }
+  }
+
   @Test
   void aStaleRowThatTheLogShowsToBeGoneRefusesNoWriteToAnother() throws Exception {
     try (Visit visit = shop.visit()) {
