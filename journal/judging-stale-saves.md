@@ -51,7 +51,7 @@ its speed would show it.
 
 The simulator's converse failed 22 of its first 37 seeds. Once those faults were mended, 1,100 seeds showed two lost saves. In
 one, a later change of the catalog hid a migration that the read had missed, since only the newest version was looked at. In
-the other, a row whose deletion was missed had been made again, and the site still guarded it only against inserts. One
+the other, a row whose deletion was missed had been made again, and the probe took its second deletion for the first. One
 upsert was refused as an insert though it updated, and its cause is not known (`simulate --postgres --replay 76`).
 
 Most of the other failures were the judge's own. It had forgotten that a join seeks rows by key, that tables swap names,

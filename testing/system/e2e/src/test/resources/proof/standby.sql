@@ -9,6 +9,7 @@ CREATE INDEX ON doc USING gin (to_tsvector('english', body));
 ALTER TABLE doc ENABLE ROW LEVEL SECURITY;
 CREATE POLICY own ON doc USING (tenant = current_setting('app.tenant', true)::int);
 CREATE TABLE other.doc AS SELECT * FROM doc WHERE id < 9;
+ALTER TABLE other.doc REPLICA IDENTITY FULL;
 CREATE TABLE account (id int PRIMARY KEY, balance int, moves int);
 INSERT INTO account SELECT n, 100, 0 FROM generate_series(1, 10) n;
 CREATE UNLOGGED TABLE scratch (id int PRIMARY KEY);
@@ -25,6 +26,7 @@ CREATE FUNCTION remember(t text) RETURNS text STABLE LANGUAGE sql AS $$SELECT se
 CREATE FUNCTION try_to_write() RETURNS bool LANGUAGE plpgsql AS $$
   BEGIN UPDATE account SET moves = moves WHERE id = 1; RETURN true; EXCEPTION WHEN OTHERS THEN RETURN false; END$$;
 CREATE TABLE memo AS SELECT text 'now' AS due, text 'now' AS at, jsonb '{"at": "now"}' AS fields;
+ALTER TABLE memo REPLICA IDENTITY FULL;
 CREATE VIEW memo_cast AS SELECT due::date FROM memo;
 CREATE VIEW memo_array AS SELECT ARRAY[due]::stamp[] FROM memo;
 CREATE VIEW memo_record AS SELECT r.at FROM memo, jsonb_to_record(fields) AS r (at date);

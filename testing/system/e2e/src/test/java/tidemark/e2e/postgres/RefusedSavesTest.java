@@ -264,12 +264,21 @@ class RefusedSavesTest extends ShopTest {
     }
   }
 
+  @Test
+  void aRowWhoseDeletionWasMissedCannotBeSavedIfAnotherHasJustMadeItAgain() throws Exception {
+    writeToARowThatIsMadeAgain(SAVE);
+  }
+
   @KnownBug(failsWith = "expected: <40001> but was: <>")
-  void aRowWhoseDeletionWasMissedStaysStaleIfAnotherHasJustMadeItAgain() throws Exception {
+  void aRowWhoseDeletionWasMissedCannotBeDeletedIfAnotherHasJustMadeItAgain() throws Exception {
+    writeToARowThatIsMadeAgain(REMOVE);
+  }
+
+  private void writeToARowThatIsMadeAgain(String write) throws Exception {
     try (Visit visit = shop.visit()) {
       visit.readStale(TOTAL, REMOVE);
       visit.commitUnseen("INSERT INTO cart (id, total) VALUES (1, 10)");
-      assertEquals(REFUSED, visit.aheadOfLog(() -> visit.errorsOf(SAVE)));
+      assertEquals(REFUSED, visit.aheadOfLog(() -> visit.errorsOf(write)));
     }
   }
 

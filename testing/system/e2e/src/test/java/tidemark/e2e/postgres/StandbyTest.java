@@ -141,7 +141,8 @@ class StandbyTest {
         CREATE EXTENSION vector; CREATE EXTENSION postgis;
         CREATE TABLE place AS SELECT n AS id, ARRAY[n, n % 3]::vector(2) AS taste,
           ST_MakePoint(n, n)::geography AS spot FROM generate_series(1, 20) n;
-        GRANT SELECT ON place TO app
+        ALTER TABLE place ADD PRIMARY KEY (id);
+        ALTER TABLE place OWNER TO app
         """);
     catchUp();
     expectFromStandby(query("SELECT * FROM place ORDER BY taste <-> '[7,1]', id LIMIT 3"));
