@@ -79,6 +79,11 @@ public final class LogPoint {
     return Math.max(touchedTs(Touch.SOME_TABLES), widelyRedefinedTs());
   }
 
+  /** Whether the catalog may have changed after one timestamp and no later than another. */
+  public boolean mayHaveSchemaChange(long afterTs, long throughTs) {
+    return log.mayHaveSchemaChange(afterTs, throughTs);
+  }
+
   private long widelyRedefinedTs() {
     return Math.max(touchedTs(Touch.CATALOG), log.startTs());
   }

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ public final class RecentChanges {
   static final int NO_GROUP = -1;
 
   private static final int MAX_BULKS_PER_INDEX = 128;
+  private static final int MAX_SCHEMA_CHANGES = 1_024;
 
   /** An index's bulk changes after a timestamp, oldest first. */
   record Bulks(long afterTs, List<IndexBulk> kept) {
@@ -65,6 +68,12 @@ public final class RecentChanges {
 
   /** When an index last went, and its changes with it. */
   private volatile long removalTs;
+
+  /** The timestamps of the last schema changes. */
+  private final NavigableSet<Long> schemaChanges = new ConcurrentSkipListSet<>();
+
+  /** Schema changes up to this have been forgotten. */
+  private volatile long forgottenSchemaTs;
 
   private LogPoint.Indexes existing = LogPoint.Indexes.ALL;
   private long closedTs;
@@ -109,10 +118,25 @@ public final class RecentChanges {
       case Touch touch -> indexToWrite(touch.table()).touchedTs = touch.commitTs();
       case SchemaChange schema -> {
         startTs = schema.isPatch() ? startTs : schema.commitTs();
+        noteSchemaChange(schema.commitTs());
         lastChangeTs = schema.commitTs();
         close(lastChangeTs);
       }
     }
+  }
+
+  private void noteSchemaChange(long ts) {
+    schemaChanges.add(ts);
+    if (schemaChanges.size() > MAX_SCHEMA_CHANGES) {
+      forgottenSchemaTs = schemaChanges.first();
+      schemaChanges.remove(forgottenSchemaTs);
+    }
+  }
+
+  /** Whether a schema change may lie after one timestamp and no later than another. */
+  boolean mayHaveSchemaChange(long afterTs, long throughTs) {
+    Long next = schemaChanges.higher(afterTs);
+    return (next != null && next <= throughTs) || forgottenSchemaTs > afterTs;
   }
 
   private void append(Passing passing) {

@@ -28,6 +28,13 @@ public record LogSight(
     return point.redefinedTs();
   }
 
+  /** Whether the catalog may have changed after one timestamp and no later than another. */
+  public boolean mayHaveSchemaChange(long afterTs, long throughTs) {
+    // A cache that has joined the log again has a catalog of which its log says nothing.
+    return catalog.version() > afterTs
+        && (catalog.version() <= throughTs || point.mayHaveSchemaChange(afterTs, throughTs));
+  }
+
   /** The log forgets a table that has gone, so only the catalog tells of that. */
   public boolean isUntouchedSince(List<Integer> tables, long ts) {
     for (int table : tables) {

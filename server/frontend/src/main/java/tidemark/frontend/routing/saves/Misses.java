@@ -17,6 +17,7 @@ import tidemark.log.KeyChange;
 import tidemark.origin.LogSight;
 import tidemark.sql.ScanFilters;
 import tidemark.sql.Scanned;
+import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.imprint.Targets.Target;
@@ -98,8 +99,7 @@ final class Misses {
     if (!sight.history().equals(read.history())) {
       return ofAnything(read, throughTs);
     }
-    long version = sight.catalog().version();
-    boolean isMigrated = countsMigrations && version > read.throughTs() && version <= throughTs;
+    boolean isMigrated = countsMigrations && sight.mayHaveSchemaChange(read.throughTs(), throughTs);
     List<Scanned> suspects = sight.suspectsAmong(read.extent().ranges(), read.throughTs());
     if (suspects.isEmpty() && !isMigrated) {
       return null;
@@ -107,13 +107,23 @@ final class Misses {
     Misses misses = new Misses(read, throughTs);
     for (int table : isMigrated ? read.tables() : List.<Integer>of()) {
       if (!Objects.equals(
-          read.targets().catalog().tableOfIndex(table), sight.catalog().tableOfIndex(table))) {
+              read.targets().catalog().tableOfIndex(table), sight.catalog().tableOfIndex(table))
+          || !isServed(read.targets().ofTable(table), sight)) {
         misses.unnamed.add(table);
       }
     }
     ScanFilters filters = read.extent().filtersOf(suspects);
     suspects.forEach(scanned -> misses.search(scanned, filters, sight));
     return misses.marked();
+  }
+
+  /** A table that home is comparing keeps its place in the catalog, but its log has gaps. */
+  private static boolean isServed(@Nullable Target table, LogSight sight) {
+    Definitions.Schema schema =
+        table == null ? null : Definitions.of(sight.catalog()).schemas().get(table.schema());
+    return table != null
+        && schema != null
+        && schema.relations().get(table.name()) instanceof Definitions.Mirrored;
   }
 
   /** For a read that the log cannot judge. */

@@ -150,7 +150,27 @@ class StaleSavesBesideMigrationsTest extends ShopTest {
       visit.readStale(ROW, migration);
       visit.assertNamesTheMissedCommit(visit.far.run(SAVE));
       assertEquals("", visit.errorsOf(SAVE_LINES), "another table");
+      visit.cache(Form.QUERIES, List.of(ROW));
       assertEquals("", visit.errorsOf(ROW, SAVE), "the retry");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE cart DROP note",
+        "ALTER TABLE cart ADD spare int DEFAULT 7",
+        "ALTER TABLE cart ALTER version TYPE int USING version + 1"
+      })
+  void aLaterMigrationOfAnotherTableHidesNoneThatWasMissed(String migration) throws Exception {
+    try (Visit visit = shop.visit()) {
+      visit.keepsLogHeld = true;
+      visit.readStale(ROW, migration);
+      shop.fronted.closeReads();
+      visit.atHome("ALTER TABLE cart_line ADD spare int");
+      visit.gate.seal();
+      visit.gate.releaseLog();
+      assertEquals(REFUSED, visit.errorsOf(SAVE));
     }
   }
 
