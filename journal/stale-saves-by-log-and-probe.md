@@ -79,8 +79,29 @@ else, and found these within minutes.
 So the hard part was not finding what a read missed. It was deciding when a later read has made up for it, since that
 has to err the other way.
 
+## What a second tester found
+
+Someone who had seen only the manual then tried some 150 variations on a running cluster, each beside a control that
+was refused. Another 3,800 random queries and pipelines differed from a direct connection only in a `25P01` warning.
+
+| Fault | Kind | Cause |
+|---|---|---|
+| A read and a write in one pipeline passed | Lost | The read was answered while the write waited for the log, and then counted. Only a read that was answered before the write was sent now does. |
+| `UPDATE … WHERE owner = 'new'` passed just after a read by the old owner | Lost | The write's ranges were those of the row's present keys. Only its primary key is the same at all times. |
+| A policy hid the written row from the probe | Lost | Not finding a row was taken as proof that it was not written. |
+| `count(*)`, or a join with no rows, freed a row | Lost | One set of columns served two questions that must err in opposite ways: what the first read may have shown, and what the second is sure to show. |
+| On another connection, `SET id = 1, total = 1 WHERE id = 1` passed | Lost | Assigning a key, even to itself, made it no update by key. Knex writes so. |
+| So did a save after a read of over 16 keys | Lost | A bound meant for the ranges of a search also cut off lists of keys. |
+| So did a save after an update of another column | Lost | Any own update of the row excused all of its columns. |
+| A retry with a total failed until the mark expired | Needless | The retry's read went to PostgreSQL, and only reads in the site were compared as the same question. |
+
+Nearly all are again in the two places that rest on a statement's text: the rule for pools, and what counts as a second
+read. The log and the probe, which decide the rest, gave one fault between them. If this is changed again, have
+PostgreSQL name the rows of a pool's write too, and the site's grammar will drop out of that rule.
+
 ## What stays open
 
+- The known issues list the tester's other finds, most of them with a test.
 - A lone `SET updated_at = now()` is checked like any other write, since it looks just like a claim. Rails's `touch`
   on a busy row that the connection has just read stale is therefore refused.
 - A mark names its table, so it does not follow a row into a detached partition or a table that is swapped in.

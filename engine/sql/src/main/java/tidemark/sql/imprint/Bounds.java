@@ -39,6 +39,15 @@ sealed interface Bounds {
     };
   }
 
+  /** Whether both are of one and the same value. */
+  default boolean isOnly(Bounds other) {
+    return this instanceof Among(var own)
+        && other instanceof Among(var others)
+        && own.size() == 1
+        && others.size() == 1
+        && Arrays.equals(own.getFirst(), others.getFirst());
+  }
+
   /** Bounds that hold wherever both of these do. */
   default Bounds and(Bounds other) {
     if (this instanceof Between one && other instanceof Between two) {

@@ -94,8 +94,7 @@ public final class Imprint {
         .toList();
   }
 
-  /** Between them they hold every key that it may change, in every index. */
-  public List<KeyRange> ranges() {
+  List<KeyRange> ranges() {
     return Arrays.asList(ranges);
   }
 
@@ -108,6 +107,29 @@ public final class Imprint {
       }
     }
     return false;
+  }
+
+  /**
+   * Ranges that hold every key which its rows can have had at any time. Only a primary key stays
+   * the same, and a new row has had no other keys.
+   */
+  public List<KeyRange> lifelongRanges() {
+    if (isInsert() || table.indexes().size() == 1) {
+      return ranges();
+    }
+    List<KeyRange> all = new ArrayList<>();
+    for (List<Bounds> row :
+        (after.isEmpty() || !reorders[0]) ? List.of(before) : List.of(before, after)) {
+      List<Bounds> key =
+          IntStream.range(0, row.size())
+              .mapToObj(
+                  i -> table.primaryKey().columns().contains(i) ? row.get(i) : Bounds.Any.VALUE)
+              .toList();
+      table
+          .indexes()
+          .forEach(index -> all.addAll(Bounds.ranges(key, index, table.keyColumns(index))));
+    }
+    return all;
   }
 
   /** Whether it may delete rows, or give them other primary keys. */

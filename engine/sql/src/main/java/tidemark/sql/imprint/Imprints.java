@@ -167,8 +167,13 @@ public final class Imprints {
     for (Command.Assignment assignment : assignments) {
       int position = position(assignment.column());
       if (position >= 0) {
-        changed |= Table.bit(position);
-        after.set(position, values.stored(assignment.value(), table.columns().get(position)));
+        Bounds given = values.stored(assignment.value(), table.columns().get(position));
+        // Some clients assign a row's key along with the rest of it.
+        if (!(table.primaryKey().columns().contains(position)
+            && given.isOnly(before.get(position)))) {
+          changed |= Table.bit(position);
+          after.set(position, given);
+        }
       } else if (!isAltered) {
         return null;
       }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.frontend.queries.Place;
 import tidemark.frontend.routing.passage.Descriptions;
 import tidemark.frontend.routing.proofs.PostgresSettings;
+import tidemark.frontend.routing.requests.Asked;
 import tidemark.frontend.routing.requests.Portal;
 import tidemark.frontend.routing.requests.Portals;
 import tidemark.frontend.routing.requests.RoutedStatement;

@@ -14,6 +14,7 @@ import tidemark.frontend.routing.kept.Dependencies;
 import tidemark.frontend.routing.passage.Passage;
 import tidemark.frontend.routing.proofs.PostgresSettings;
 import tidemark.frontend.routing.proofs.Verdict;
+import tidemark.frontend.routing.requests.Asked;
 import tidemark.frontend.routing.requests.BindValues;
 import tidemark.frontend.routing.requests.Fetch;
 import tidemark.frontend.routing.requests.Portal;

@@ -15,6 +15,7 @@ import tidemark.frontend.routing.kept.KeptAnswers.Question;
 import tidemark.frontend.routing.passage.Descriptions;
 import tidemark.frontend.routing.passage.Passage;
 import tidemark.frontend.routing.proofs.PostgresSettings;
+import tidemark.frontend.routing.requests.Asked;
 import tidemark.frontend.routing.requests.Portal;
 import tidemark.frontend.routing.requests.RoutedStatement;
 import tidemark.frontend.routing.requests.Step;

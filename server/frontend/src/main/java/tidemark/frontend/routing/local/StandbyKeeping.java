@@ -8,6 +8,7 @@ import tidemark.frontend.routing.kept.Footprints;
 import tidemark.frontend.routing.kept.KeptAnswers;
 import tidemark.frontend.routing.kept.KeptAnswers.Part;
 import tidemark.frontend.routing.passage.Recorder;
+import tidemark.frontend.routing.requests.Asked;
 import tidemark.frontend.routing.requests.RoutedStatement;
 import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.frontend.routing.session.Routing;

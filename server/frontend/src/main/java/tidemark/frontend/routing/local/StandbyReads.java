@@ -8,6 +8,7 @@ import java.util.Objects;
 import tidemark.frontend.routing.kept.Dependencies;
 import tidemark.frontend.routing.kept.KeptAnswers.Part;
 import tidemark.frontend.routing.passage.Recorder;
+import tidemark.frontend.routing.requests.Asked;
 import tidemark.frontend.routing.session.RoutedSession;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.passthrough.standby.Finding;

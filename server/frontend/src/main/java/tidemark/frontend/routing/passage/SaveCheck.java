@@ -7,8 +7,10 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.frontend.queries.Tallies;
 import tidemark.frontend.routing.proofs.ActingRole;
+import tidemark.frontend.routing.requests.Asked;
 import tidemark.frontend.routing.requests.RoutedStatement;
 import tidemark.frontend.routing.requests.WaitingMessage;
+import tidemark.frontend.routing.saves.Extent;
 import tidemark.frontend.routing.saves.SessionWrites;
 import tidemark.frontend.routing.saves.Write;
 import tidemark.frontend.routing.session.RoutedSession;
@@ -18,6 +20,7 @@ import tidemark.passthrough.wire.Collisions;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.StaleRows;
+import tidemark.sql.Call;
 import tidemark.sql.imprint.Selection;
 import tidemark.sql.imprint.Targets;
 
@@ -101,7 +104,12 @@ final class SaveCheck {
       hasAskedPosition |= !traits.onlyReads;
       send.accept(suspects);
     }
+    List<Object> questions =
+        onlyReads && client.reads.hasMarks()
+            ? questionsOf(new Asked(client.state.settings, text, statement, bind), sent)
+            : List.of();
     long sentNanos = client.routing.nowNanos();
+
     return reply -> {
       String tag = tagOf(reply);
       if (selection == null && !tag.isEmpty()) {
@@ -109,8 +117,22 @@ final class SaveCheck {
       } else if (selection != null && tag.startsWith("SELECT ")) {
         client.reads.addPassed(selection, Long.parseLong(tag.substring(7)), sentNanos);
       }
+      if (tag.startsWith("SELECT ")) {
+        questions.forEach(question -> client.reads.addRepeat(question, sentNanos));
+      }
       noteEnd(traits, reply);
     };
+  }
+
+  /** Those that a lone query had if the site has run it, or has kept PostgreSQL's answer to it. */
+  private static List<Object> questionsOf(Asked asked, List<SentStatement> sent) {
+    if (asked.text().traits().statementEnds.size() > 1) {
+      return List.of();
+    }
+    Call call = sent.isEmpty() ? null : sent.getFirst().asCall();
+    return call == null
+        ? List.of(asked.question())
+        : List.of(asked.question(), Extent.Run.questionOf(call));
   }
 
   /** A chain, or a {@code BEGIN} in the same group, keeps the session from ever being idle. */

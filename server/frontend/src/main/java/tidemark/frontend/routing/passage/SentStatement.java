@@ -1,5 +1,6 @@
 package tidemark.frontend.routing.passage;
 
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
+import tidemark.frontend.routing.proofs.Verdict;
 import tidemark.frontend.routing.proofs.Verdicts;
 import tidemark.frontend.routing.requests.BindValues;
 import tidemark.frontend.routing.requests.RoutedStatement;
@@ -15,6 +17,7 @@ import tidemark.frontend.routing.saves.Write;
 import tidemark.frontend.routing.session.RoutedSession;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
+import tidemark.sql.Call;
 import tidemark.sql.Shape;
 import tidemark.sql.imprint.Additions;
 import tidemark.sql.imprint.Imprints;
@@ -26,7 +29,8 @@ import tidemark.sql.syntax.Statement;
 /** A query or a mutation that is passed through, as the site's grammar reads it. */
 record SentStatement(
     Statement.Plannable statement,
-    List<? extends @Nullable Object> values,
+    Parsed parsed,
+    @Nullable WaitingMessage bind,
     RoutedSession client,
     Targets targets) {
 
@@ -54,9 +58,7 @@ record SentStatement(
         if (parsed.statement() instanceof Statement.Plannable one
             && one.kind() != Statement.Kind.DEFINITION
             && all.size() < MAX_STATEMENTS) {
-          all.add(
-              new SentStatement(
-                  one, bind == null ? parsed.literals() : BindValues.given(bind), client, targets));
+          all.add(new SentStatement(one, parsed, bind, client, targets));
         } else if (!(parsed.statement() instanceof Statement.Explain)) {
           return List.of();
         }
@@ -98,6 +100,10 @@ record SentStatement(
     return writes;
   }
 
+  private List<? extends @Nullable Object> values() {
+    return bind == null ? parsed.literals() : BindValues.given(bind);
+  }
+
   private Verdicts.View view() {
     return client.state.settings.view(client.routing.verdicts);
   }
@@ -111,10 +117,12 @@ record SentStatement(
 
   private @Nullable Write asWrite() {
     Shape shape = statement.shape();
+    List<? extends @Nullable Object> values = values();
+
     Targets.Target target = find(Imprints.targetOf(shape), view().viewer.searchPath());
     return target == null
         ? null
-        : new Write(
+        : Write.of(
             target,
             Imprints.of(shape, values, target, 0),
             Additions.columnsOf(
@@ -125,13 +133,28 @@ record SentStatement(
                 Objects.requireNonNullElse(view().zone, ZoneOffset.UTC)));
   }
 
+  /** As the site would have run it; null if it would not. */
+  @Nullable Call asCall() {
+    ZoneId zone = Objects.requireNonNullElse(view().zone, ZoneOffset.UTC);
+    try {
+      Verdict verdict = client.routing.verdicts.on(statement.shape(), view(), targets.catalog());
+      byte[] arguments =
+          bind == null
+              ? verdict.served.arguments(parsed, zone)
+              : BindValues.read(bind, bind.rest(), verdict, zone);
+      return new Call(verdict.shape, arguments, view().zoneName, 0);
+    } catch (SqlException onlyPostgresRunsIt) {
+      return null;
+    }
+  }
+
   /** Null unless it is a query that starts from such a table. */
   @Nullable Selection asSelection() {
     return statement.kind() == Statement.Kind.MUTATION
         ? null
         : Selection.of(
             statement.shape(),
-            values,
+            values(),
             named ->
                 find(
                     named.name(),

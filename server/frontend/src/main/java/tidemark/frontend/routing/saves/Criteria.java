@@ -20,12 +20,18 @@ import tidemark.sql.syntax.Lexemes;
  * goes by words, and errs wide.
  *
  * @param names all by which it may choose or sort, and those of its tables
- * @param shown all of which its answer may be made
+ * @param shown those of its select list
+ * @param mayShowMore whether its answer may be made of other columns too
  * @param isAbridged whether it may pass over rows without showing them, as a total or a top ten
  *     does
  * @param seeksAbsence whether it may show a row for there being none in another table
  */
-record Criteria(Set<String> names, Set<String> shown, boolean isAbridged, boolean seeksAbsence) {
+record Criteria(
+    Set<String> names,
+    Set<String> shown,
+    boolean mayShowMore,
+    boolean isAbridged,
+    boolean seeksAbsence) {
   private static final String ALL = "*";
   private static final int CACHED_CHARS = 1 << 20;
   private static final int MAX_VIEWS = 16;
@@ -52,7 +58,7 @@ record Criteria(Set<String> names, Set<String> shown, boolean isAbridged, boolea
     while (!criteria.names.containsAll(tables)) {
       String view = criteria.viewBeyond(texts, Definitions.of(read.targets().catalog()));
       if (view == null || texts.size() > MAX_VIEWS) {
-        return new Criteria(criteria.names, Set.of(ALL), true, criteria.seeksAbsence);
+        return new Criteria(criteria.names, Set.of(), true, true, criteria.seeksAbsence);
       }
       texts.add(view);
       criteria = CACHE.get(List.copyOf(texts));
@@ -77,6 +83,12 @@ record Criteria(Set<String> names, Set<String> shown, boolean isAbridged, boolea
     return columnsAmong(names, target);
   }
 
+  /** It errs wide. */
+  long mayShowIn(Target target) {
+    return mayShowMore ? Rows.ALL_COLUMNS : shownIn(target);
+  }
+
+  /** It errs narrow. */
   long shownIn(Target target) {
     return columnsAmong(shown, target);
   }
@@ -94,7 +106,7 @@ record Criteria(Set<String> names, Set<String> shown, boolean isAbridged, boolea
   }
 
   private static Criteria read(List<String> texts) {
-    Criteria criteria = new Criteria(Set.of(), Set.of(), false, false);
+    Criteria criteria = new Criteria(Set.of(), Set.of(), false, false, false);
     for (String sql : texts) {
       criteria = criteria.and(sql);
     }
@@ -135,17 +147,17 @@ record Criteria(Set<String> names, Set<String> shown, boolean isAbridged, boolea
         .filter(
             item -> this.shown.isEmpty() || this.shown.contains(item.at(item.size() - 1).text()))
         .forEach(item -> addNames(item, shown));
-    // A function may be given a whole row, and a subquery may rename columns.
-    if (before.has("select")
-        || after.has("select")
-        || items.stream().anyMatch(item -> item.at(item.size() - 1).is(ALL) || item.has("("))) {
+    if (items.stream().anyMatch(item -> item.at(item.size() - 1).is(ALL))) {
       shown.add(ALL);
     }
+    // A function may be given a whole row, and a subquery may rename columns.
+    boolean mayShowMore =
+        this.mayShowMore || list.has("(") || before.has("select") || after.has("select");
     boolean seeksAbsence =
         this.seeksAbsence
             || (words.has("not") && after.has("select"))
             || (hasAny(words, "left", "right", "full") && hasAny(words, "null", "isnull"));
-    return new Criteria(names, shown, isAbridged, seeksAbsence);
+    return new Criteria(names, shown, mayShowMore, isAbridged, seeksAbsence);
   }
 
   /** The numbers by which {@code ORDER BY} or {@code GROUP BY} may name items. */

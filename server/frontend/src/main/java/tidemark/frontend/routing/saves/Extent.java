@@ -39,6 +39,10 @@ public sealed interface Extent {
 
     @Override
     public Object question() {
+      return questionOf(call);
+    }
+
+    public static Object questionOf(Call call) {
       return new Question(call.shape(), ByteBuffer.wrap(call.arguments()), call.timeZone());
     }
 

@@ -178,7 +178,7 @@ final class Misses {
                     new Mark.Read(
                         question,
                         criteria.columnsIn(table),
-                        criteria.shownIn(table),
+                        criteria.mayShowIn(table),
                         read.answeredNanos(),
                         read.transaction()));
     Set<Mark.Row> left = new HashSet<>();

@@ -2,6 +2,7 @@ package tidemark.frontend.routing.saves;
 
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Rows;
 
 /** Holds one session's updates by key against what its role has just read on other connections. */
 final class OtherSessions {
@@ -11,11 +12,13 @@ final class OtherSessions {
   private static final class OwnUpdate {
     final long id;
     final Mark.Row row;
+    final long columns;
     long token = Long.MAX_VALUE;
 
-    OwnUpdate(long id, Mark.Row row) {
+    OwnUpdate(long id, Mark.Row row, long columns) {
       this.id = id;
       this.row = row;
+      this.columns = columns;
     }
   }
 
@@ -34,7 +37,7 @@ final class OtherSessions {
   void onSend(long id, Write write) {
     Mark.Row row = write.updatedRow();
     if (row != null) {
-      ownUpdates.add(new OwnUpdate(id, row));
+      ownUpdates.add(new OwnUpdate(id, row, write.replacedAmong(Rows.ALL_COLUMNS, null)));
       if (ownUpdates.size() > MAX_OWN_UPDATES) {
         ownUpdates.remove();
       }
@@ -63,21 +66,23 @@ final class OtherSessions {
   @Nullable Mark markAgainst(long id, Write write, long sentNanos) {
     SharedReads.RoleRow row = rowOf(write, sentNanos);
     Mark mark = row == null ? null : shared.markOf(row, sentNanos);
-    if (mark == null || isOwnCommit(mark, id)) {
+    if (mark == null) {
       return null;
     }
-    long replaced = write.replacedAmong(mark.missed().columns(), reads.loggedRowOf(mark));
-    return replaced == 0 || reads.hasReread(mark.onlyIn(replaced)) ? null : mark;
+    long replaced =
+        write.replacedAmong(
+            mark.missed().columns() & ~ownColumns(mark, id), reads.loggedRowOf(mark));
+    return replaced == 0 || reads.hasReread(mark.onlyIn(replaced), sentNanos) ? null : mark;
   }
 
-  /** Whether the missed commit is the session's own, or one that it has already written over. */
-  private boolean isOwnCommit(Mark mark, long id) {
+  /** Those that the session has assigned itself, in the missed commit or after it. */
+  private long ownColumns(Mark mark, long id) {
     return ownUpdates.stream()
-        .anyMatch(
+        .filter(
             own ->
-                own.id < id
-                    && own.row.equals(mark.subject())
-                    && own.token >= mark.missed().token());
+                own.id < id && own.row.equals(mark.subject()) && own.token >= mark.missed().token())
+        .mapToLong(own -> own.columns)
+        .reduce(0, (one, other) -> one | other);
   }
 
   /** A mark of theirs has failed a write. */

@@ -38,7 +38,7 @@ public final class SessionReads {
   private static final int MAX_UNRESOLVED = 1 << 17;
   private static final int MAX_MARKS = 1 << 14;
   private static final int MAX_REREADS = 128;
-  private static final int MAX_KEYS_OF_READ = 16;
+  private static final int MAX_JOINED_RANGES = 16;
   private static final int BYTES_OF_ENTRY = 200;
 
   final ReadSweep sweep;
@@ -97,11 +97,15 @@ public final class SessionReads {
       keep(Misses.ofAnything(oldest, oldest.throughTs() + 1));
     }
     List<Scanned> ranges = read.extent().ranges();
-    for (int i = 0; i < ranges.size() && ranges.size() <= MAX_KEYS_OF_READ; i++) {
+    // A search has hundreds of ranges, and a list of keys begins with one.
+    boolean isLong = ranges.size() > MAX_JOINED_RANGES;
+    for (int i = 0; i < ranges.size(); i++) {
       KeyRange range = ranges.get(i).range();
       if (read.isOneKey(range)) {
         sweep.shared.onReadByKey(
             role, range.indexId(), range.low(), read.answeredNanos(), sweep.resolvedBeforeNanos);
+      } else if (isLong) {
+        break;
       }
     }
   }
@@ -109,6 +113,17 @@ public final class SessionReads {
   /** PostgreSQL has answered a query with so many rows. */
   public void addPassed(Selection selection, long rows, long sentNanos) {
     remember(new PassedRead(selection, rows, sentNanos, sweep.nowNanos()));
+  }
+
+  /** PostgreSQL has answered a query that has this {@link Extent#question}. */
+  public void addRepeat(Object question, long sentNanos) {
+    if (marks.containsKey(question)) {
+      remember(new PassedRepeat(question, sentNanos, sweep.nowNanos()));
+    }
+  }
+
+  public boolean hasMarks() {
+    return markCount > 0;
   }
 
   private void remember(Reread read) {
@@ -250,8 +265,8 @@ public final class SessionReads {
         .filter(mark -> !isExpired(mark, nanos));
   }
 
-  boolean isStillStale(Mark mark) {
-    return isOfOpenTransaction(mark.read().transaction()) || !hasReread(mark);
+  boolean isStaleAt(Mark mark, long nanos) {
+    return isOfOpenTransaction(mark.read().transaction()) || !hasReread(mark, nanos);
   }
 
   private @Nullable KeyChange lastChangeOf(Mark mark) {
@@ -278,11 +293,11 @@ public final class SessionReads {
     return change == null ? mark : mark.existing(!KeyChange.isAbsent(change.after()));
   }
 
-  /** Whether it has read the marked rows again since the commit that was missed. */
-  boolean hasReread(Mark mark) {
+  /** Whether it had read the marked rows again by some time, with the commit that was missed. */
+  boolean hasReread(Mark mark, long nanos) {
     byte[] row = loggedRowOf(mark);
     for (Reread read : rereads.reversed()) {
-      if (read.shows(mark, row)) {
+      if (read.answeredNanos() - nanos <= 0 && read.shows(mark, row)) {
         return true;
       }
     }

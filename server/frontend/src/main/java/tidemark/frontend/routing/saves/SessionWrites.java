@@ -198,7 +198,12 @@ public final class SessionWrites {
 
   private List<StaleRows> toProbe(List<Mark> marks, List<Write> writes, @Nullable Sent sent) {
     Set<StaleRows> rows = new LinkedHashSet<>();
-    List<Mark> stale = marks.stream().map(reads::upToDate).filter(reads::isStillStale).toList();
+    long sentNanos = sent == null ? reads.sweep.nowNanos() : sent.nanos;
+    List<Mark> stale =
+        marks.stream()
+            .map(reads::upToDate)
+            .filter(mark -> reads.isStaleAt(mark, sentNanos))
+            .toList();
     for (Mark mark : stale) {
       Mark probed = stale.size() > MAX_PROBED_ROWS ? mark.widened(positionToken) : mark;
       rows.addAll(toProbe(new Cause(probed, false), writes));
@@ -217,7 +222,7 @@ public final class SessionWrites {
   private List<StaleRows> toProbe(Cause cause, List<Write> writes) {
     List<Write> own =
         writes.stream().filter(it -> it.target().oid() == cause.mark.table().oid()).toList();
-    boolean mayVanish = own.isEmpty() || own.stream().anyMatch(Write::mayRemoveKeys);
+    boolean mayVanish = own.isEmpty() || own.stream().anyMatch(Write::mayHideRows);
     List<StaleRows> rows = cause.mark.toProbe(mayVanish, mayReadKeysOf.test(cause.mark.table()));
     if (causes.size() < 16 * MAX_PROBED_ROWS) {
       rows.forEach(each -> causes.putIfAbsent(each.detail(), cause));

@@ -90,7 +90,9 @@ public record SiteRead(
     }
     Criteria criteria = Criteria.of(this);
     List<Scanned> ranges = extent.ranges();
-    if (mark.missed().exists() && (mark.missedAndShown() & ~criteria.shownIn(mark.table())) != 0) {
+    if (mark.missed().exists()
+        && (run.rows().count() == 0
+            || (mark.missedAndShown() & ~criteria.shownIn(mark.table())) != 0)) {
       return false;
     } else if (criteria.isAbridged() && !(isRepeat && run.hasKey(key))) {
       // It has passed over rows, unless it is about a single one.

@@ -1,7 +1,7 @@
 package tidemark.frontend.routing.saves;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
@@ -15,24 +15,25 @@ import tidemark.sql.imprint.Targets.Target;
  * as many changes there as the statement's tag does.
  *
  * @param imprints null if it may change any row
+ * @param reach the {@link Imprint#lifelongRanges} of those
  * @param additions the columns that it assigns, if it only adds to numbers and stamps the time;
  *     otherwise 0
  */
-public record Write(Target target, @Nullable List<Imprint> imprints, long additions) {
-  /** False only if no row that it changes has a key in these ranges, before or after. */
-  boolean mayReach(List<Scanned> read) {
-    return imprints == null || anyRange(imprints, range -> ReadRanges.anyOverlaps(read, range));
+public record Write(
+    Target target, @Nullable List<Imprint> imprints, List<KeyRange> reach, long additions) {
+  public static Write of(Target target, @Nullable List<Imprint> imprints, long additions) {
+    List<KeyRange> reach = new ArrayList<>();
+    if (imprints == null) {
+      target.table().indexes().forEach(index -> reach.add(KeyRange.all(index.id())));
+    } else {
+      imprints.forEach(imprint -> reach.addAll(imprint.lifelongRanges()));
+    }
+    return new Write(target, imprints, reach, additions);
   }
 
-  private static boolean anyRange(List<Imprint> imprints, Predicate<KeyRange> test) {
-    for (Imprint imprint : imprints) {
-      for (KeyRange range : imprint.ranges()) {
-        if (test.test(range)) {
-          return true;
-        }
-      }
-    }
-    return false;
+  /** False only if no row that it changes has ever had a key in these ranges. */
+  boolean mayReach(List<Scanned> read) {
+    return reach.stream().anyMatch(range -> ReadRanges.anyOverlaps(read, range));
   }
 
   /** The one row that it updates; null if it may do anything else. */
@@ -51,8 +52,12 @@ public record Write(Target target, @Nullable List<Imprint> imprints, long additi
     return additions != 0 && (additions & chosenBy) == 0;
   }
 
-  boolean mayRemoveKeys() {
-    return imprints == null || imprints.stream().anyMatch(Imprint::mayRemoveKeys);
+  /** Whether a marked row that home cannot find afterwards may be one that it has changed. */
+  boolean mayHideRows() {
+    // A policy may hide a row that has just been written.
+    return imprints == null
+        || target.readers() == null
+        || imprints.stream().anyMatch(Imprint::mayRemoveKeys);
   }
 
   private boolean mayInsert() {
@@ -90,8 +95,12 @@ public record Write(Target target, @Nullable List<Imprint> imprints, long additi
   }
 
   private boolean mayChange(Mark.Row row) {
-    return imprints == null
-        || anyRange(imprints, range -> range.indexId() == row.table() && range.contains(row.key()));
+    for (KeyRange range : reach) {
+      if (range.indexId() == row.table() && range.contains(row.key())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean mayInsert(Mark.NewRow like) {

@@ -36,6 +36,7 @@ final class Shop implements AutoCloseable {
       CREATE TABLE cart (id int PRIMARY KEY, owner text, total int, version int, note text, updated_at timestamptz);
       CREATE TABLE cart_line (id int PRIMARY KEY, cart int, total int);
       CREATE TABLE cart_lot (id numeric PRIMARY KEY, net int, gross int GENERATED ALWAYS AS (net * 2) STORED);
+            CREATE TABLE cart_tag (id int PRIMARY KEY, name text UNIQUE, total int);
       CREATE VIEW cart_ranks AS SELECT id FROM cart ORDER BY total, id;
       CREATE VIEW cart_view AS SELECT id, total FROM cart;
       CREATE FUNCTION cart_set(key int, n int) RETURNS int LANGUAGE plpgsql

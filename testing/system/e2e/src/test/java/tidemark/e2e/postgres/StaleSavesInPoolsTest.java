@@ -1,5 +1,6 @@
 package tidemark.e2e.postgres;
 
+import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidemark.e2e.postgres.RawClient.valuesIn;
@@ -16,12 +17,14 @@ import static tidemark.e2e.postgres.Visit.isCached;
 
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
+import tidemark.testkit.KnownBug;
 
 /** Whose reads a write answers for, and which commits a read has not missed. */
 class StaleSavesInPoolsTest extends ShopTest {
@@ -36,8 +39,10 @@ class StaleSavesInPoolsTest extends ShopTest {
   @EnumSource
   void anotherConnectionCannotReplaceAValueThatAReadByKeyHasMissed(Form form) throws Exception {
     String putBack = "UPDATE cart SET total = 0, note = 'mine' WHERE id = 1";
+    String withKey = "UPDATE cart SET id = 1, total = 1 WHERE id = 1";
     for (List<String> save :
-        List.of(List.of(SAVE), List.of(putBack), List.of("BEGIN", SAVE, "COMMIT"))) {
+        List.of(
+            List.of(SAVE), List.of(putBack), List.of(withKey), List.of("BEGIN", SAVE, "COMMIT"))) {
       for (boolean isLogHeld : List.of(false, true)) {
         try (Visit visit = shop.visit()) {
           RawClient mate = visit.connect();
@@ -47,6 +52,35 @@ class StaleSavesInPoolsTest extends ShopTest {
           assertEquals("10", visit.atHome(TOTAL));
         }
       }
+    }
+  }
+
+  @Test
+  void aReadOfManyKeysProtectsEach() throws Exception {
+    try (Visit visit = shop.visit()) {
+      RawClient mate = visit.connect();
+      String keys = IntStream.range(1, 40).mapToObj(String::valueOf).collect(joining(","));
+      visit.readStale("SELECT * FROM cart WHERE id IN (" + keys + ") ORDER BY id", ADD);
+      assertEquals(REFUSED, errorsOf(mate, SAVE));
+    }
+  }
+
+  @Test
+  void anUpdateOfAnotherColumnDoesNotClearTheWay() throws Exception {
+    try (Visit visit = shop.visit()) {
+      RawClient mate = visit.connect();
+      visit.readStale(ROW, ADD);
+      assertEquals("", errorsOf(mate, "UPDATE cart SET note = 'mine' WHERE id = 1"));
+      assertEquals(REFUSED, errorsOf(mate, SAVE));
+    }
+  }
+
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  void anUpdateThatTheSiteCannotReadIsRefusedToo() throws Exception {
+    try (Visit visit = shop.visit()) {
+      RawClient mate = visit.connect();
+      visit.readStale(ROW, ADD);
+      assertEquals(REFUSED, errorsOf(mate, "UPDATE cart SET (total, note) = (1, '') WHERE id = 1"));
     }
   }
 

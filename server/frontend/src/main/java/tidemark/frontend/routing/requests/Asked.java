@@ -1,10 +1,8 @@
-package tidemark.frontend.routing.local;
+package tidemark.frontend.routing.requests;
 
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import tidemark.frontend.routing.proofs.PostgresSettings;
-import tidemark.frontend.routing.requests.RoutedStatement;
-import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.frontend.routing.text.Text;
 
 /**
@@ -12,7 +10,7 @@ import tidemark.frontend.routing.text.Text;
  *
  * @param statement null for a Query, as is {@code bind}
  */
-record Asked(
+public record Asked(
     PostgresSettings settings,
     Text text,
     @Nullable RoutedStatement statement,
@@ -20,7 +18,7 @@ record Asked(
   private record Question(String settings, String sql, @Nullable ByteBuffer values) {}
 
   /** It is equal for queries that have the same answer in the same state. */
-  Object question() {
+  public Object question() {
     return new Question(
         settings.bearingOnAnswers(),
         text.sql,
