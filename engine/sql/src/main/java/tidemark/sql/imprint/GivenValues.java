@@ -83,6 +83,10 @@ final class GivenValues {
     };
   }
 
+  long countOr(Node count, long ifUnknown) {
+    return valueOf(count, SqlType.BIGINT) instanceof Long known ? known : ifUnknown;
+  }
+
   Bounds among(List<Node> items, Column column) {
     return among(items.stream().map(item -> valueOf(item, column.type())).toList());
   }

@@ -23,7 +23,8 @@ public final class Selection {
   /** Whether it shows every row that is within those bounds, but for its limit. */
   private final boolean isExact;
 
-  private final boolean mayStopEarly;
+  /** An answer with fewer rows has not been cut short by its limit. */
+  private final long fullRows;
 
   private final boolean isJoin;
 
@@ -32,9 +33,9 @@ public final class Selection {
       long columns,
       List<Bounds> bounds,
       boolean isExact,
-      boolean mayStopEarly,
+      long fullRows,
       boolean isJoin) {
-    this.mayStopEarly = mayStopEarly;
+    this.fullRows = fullRows;
     this.target = target;
     this.columns = columns;
     this.bounds = bounds;
@@ -62,7 +63,8 @@ public final class Selection {
     if (target == null) {
       return null;
     }
-    Imprints reader = new Imprints(target, 0, new GivenValues(shape, arguments));
+    GivenValues values = new GivenValues(shape, arguments);
+    Imprints reader = new Imprints(target, 0, values);
     List<Bounds> bounds = reader.unbounded();
     boolean isJoin = select.from().size() > 1;
     boolean isExact =
@@ -70,12 +72,21 @@ public final class Selection {
             && !isJoin
             && select.distinctOn().isEmpty()
             && select.offset() == null;
-    boolean mayStopEarly = select.limit() != null && !hasUniqueKey(target.table(), bounds);
+    Node limit = select.limit();
+    long fullRows =
+        limit == null || hasUniqueKey(target.table(), bounds)
+            ? Long.MAX_VALUE
+            : values.countOr(limit, 1);
     long columns = 0;
     for (Command.Item item : select.items()) {
       columns |= columnsOf(item.node(), alias, target.table());
     }
-    return new Selection(target, columns, bounds, isExact, mayStopEarly, isJoin);
+    return new Selection(target, columns, bounds, isExact, fullRows, isJoin);
+  }
+
+  /** The same query, if it may pass over any row, as {@code SKIP LOCKED} has it do. */
+  public Selection skippingRows() {
+    return new Selection(target, columns, bounds, /* isExact= */ false, fullRows, isJoin);
   }
 
   private static boolean hasUniqueKey(Table table, List<Bounds> bounds) {
@@ -132,7 +143,7 @@ public final class Selection {
   public boolean keeps(byte[] row, long rowsGiven) {
     @Nullable Object[] values = target.table().decode(row, 0, row.length);
     return isExact
-        && (!mayStopEarly || rowsGiven == 0)
+        && rowsGiven < fullRows
         && IntStream.range(0, bounds.size())
             .filter(i -> !(bounds.get(i) instanceof Bounds.Any))
             .allMatch(

@@ -94,7 +94,10 @@ final class SaveCheck {
     }
     List<SentStatement> sent = SentStatement.allOf(client, text, statement, bind);
     List<Write> mutations = SentStatement.writesAmong(sent);
-    Selection selection = sent.size() == 1 ? sent.getFirst().asSelection() : null;
+    Selection selection =
+        sent.size() == 1
+            ? sent.getFirst().asSelection()
+            : WaitlessLocks.selectionOf(client, text, statement, bind);
     if (traits.writes && !traits.isData && sent.isEmpty()) {
       writes.onMigration();
     }

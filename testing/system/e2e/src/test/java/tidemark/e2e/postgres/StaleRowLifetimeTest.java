@@ -459,4 +459,43 @@ class StaleRowLifetimeTest extends ShopTest {
       }
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ROW + " FOR UPDATE NOWAIT",
+        ROW + " LIMIT 1 FOR UPDATE SKIP LOCKED",
+        ROW + " for no key update of cart skip locked /* job */",
+        "SELECT * FROM cart WHERE owner = 'o1' LIMIT 21 FOR UPDATE",
+        "SELECT * FROM cart WHERE owner = 'o1' LIMIT 21 FOR UPDATE NOWAIT"
+      })
+  void aLockingReadThatIsSureToShowTheRowFreesIt(String lock) throws Exception {
+    for (Form form : List.of(Form.QUERIES, Form.PREPARED)) {
+      try (Visit visit = shop.visit()) {
+        visit.readStale(ROW, ADD);
+        assertEquals(
+            "",
+            firstErrorIn(form.send(visit.far, List.of("BEGIN", lock, SAVE, "COMMIT"))),
+            form.name());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ROW + " FOR UPDATE SKIP LOCKED",
+        "SELECT * FROM cart WHERE id IN (1, 2) FOR UPDATE SKIP LOCKED",
+        "SELECT * FROM cart WHERE owner = 'o1' LIMIT 21 FOR UPDATE SKIP LOCKED",
+        "SELECT * FROM cart ORDER BY id DESC LIMIT 2 FOR UPDATE"
+      })
+  void aLockingReadThatHasPassedOverTheRowFreesNothing(String lock) throws Exception {
+    try (Visit visit = shop.visit()) {
+      visit.readStale(ROW, ADD);
+      visit.atHome("BEGIN; " + ROW + " FOR UPDATE");
+      assertEquals("", visit.errorsOf(lock));
+      visit.atHome("COMMIT");
+      assertEquals(REFUSED, visit.errorsOf(SAVE));
+    }
+  }
 }

@@ -146,6 +146,8 @@ class StandbyTest {
         """);
     catchUp();
     expectFromStandby(query("SELECT * FROM place ORDER BY taste <-> '[7,1]', id LIMIT 3"));
+    // A transformation may read spatial_ref_sys, which is not mirrored.
+    compare(query("BEGIN READ ONLY"));
     expectFromStandby(
         query(
             """
