@@ -15,6 +15,10 @@ We had planned to drop the whole buffer when a group is lost. Two things are wro
 - In `BEGIN; INSERT; COMMIT; BEGIN; SELECT`, the error would speak of the second transaction, and the client would take it for the first. So the tag of a `COMMIT` leaves at once. That is sooner than PostgreSQL sends it, but it is true, and the floor has risen by then.
 - The session can outlive the loss. A client that never got a ParseComplete would prepare the name again and get `42P05`. So only the results after the last change to the prepared statements, or the last label, are dropped. To the client that looks as if its last statement had failed.
 
+That missed the commits that have another tag. A pipeline ran a `CALL` that commits, a `BEGIN`, 15 KB of rows and a slow statement, and its session was terminated. PostgreSQL had sent its first block, so the site took the `CALL` for answered, but the
+block's whole messages did not fill the buffer. The client got `57P01` and no tag, which says that nothing was done. `CREATE INDEX CONCURRENTLY` and `PREPARE TRANSACTION` did the same. Such tags cannot leave at once, since a `CALL` need not have
+committed. So a statement that may have committed counts as unanswered until its tag has left the buffer, and the error is `08007`. `SignalsTest` has the case.
+
 Holding home's messages unread, and not the client's, would have needed no copy. But some of them are questions that the commit waits for.
 
 **What differs still.** A reply that is long enough to come in pieces leaves at once, as from PostgreSQL 17 on. The gateway may keep a tag that the client has flushed until the commit, if the Sync is already there. Our first test demanded the very same replies as directly, and waited in vain for those. Later is harmless there, since the client has asked for the commit without waiting.

@@ -115,6 +115,12 @@ final class Inbound {
     if (sent != null && !sent.changes().isEmpty() && changesStatements(reply)) {
       passage.replies.keep();
     }
+    if (sent != null
+        && reply.type() == 'C'
+        && (sent.mayCommit() || outbound.mayRunAlone)
+        && !settlement.isHarmless()) {
+      passage.replies.markCommit();
+    }
   }
 
   /** Takes a reply to what the client knows nothing of, and says whether it was one. */

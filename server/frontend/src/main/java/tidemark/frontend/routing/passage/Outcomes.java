@@ -14,6 +14,7 @@ final class Outcomes {
   private final Awaited<Outbound.Sent> awaited;
   private final Outbound outbound;
   private final Settlement settlement;
+  private final ReplyBuffer replies;
 
   /** How many groups have been answered through the present pipe. */
   private long answeredGroups;
@@ -21,10 +22,15 @@ final class Outcomes {
   /** Whether home has said that PostgreSQL has ended the session before any commit was sent. */
   private boolean isUncommitted;
 
-  Outcomes(Awaited<Outbound.Sent> awaited, Outbound outbound, Settlement settlement) {
+  Outcomes(
+      Awaited<Outbound.Sent> awaited,
+      Outbound outbound,
+      Settlement settlement,
+      ReplyBuffer replies) {
     this.awaited = awaited;
     this.outbound = outbound;
     this.settlement = settlement;
+    this.replies = replies;
   }
 
   void onNewPipe() {
@@ -61,6 +67,9 @@ final class Outcomes {
   }
 
   private Loss.Stake stake(boolean isInGroup) {
+    if (replies.holdsCommit()) {
+      return Loss.Stake.COMMIT;
+    }
     boolean hasWritten = !settlement.isHarmless();
     boolean holdsWrites = hasWritten;
     for (Outbound.Sent sent : awaited.remarks()) {

@@ -113,7 +113,7 @@ public final class Passage {
             new OwnSettings(client.routing.uplink::bearings),
             signals,
             saves);
-    outcomes = new Outcomes(awaited, outbound, settlement);
+    outcomes = new Outcomes(awaited, outbound, settlement, replies);
     descriptions = new Descriptions(client.routing);
     trips = new Trips(client.routing, outbound, awaited);
     dispatch = new Dispatch(this, client, awaited, outbound, recorder, settlement);
@@ -567,6 +567,7 @@ public final class Passage {
 
   /** PostgreSQL may be stopped between a commit and its answer, which only 08007 allows for. */
   void onFatal(FramedMessage error, Output out) {
+    replies.flush();
     SqlException told = explain(error.asError());
     client.reporter.reportLabels(client.state, out);
     client.end(told.is(error.field('C')) ? error : FramedMessage.error("FATAL", told));

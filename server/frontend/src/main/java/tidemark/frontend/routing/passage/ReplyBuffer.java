@@ -35,10 +35,11 @@ final class ReplyBuffer {
   /** Null while the session waits for nothing from home. */
   private @Nullable Output held;
 
-  // These three are positions in what is held.
+  // These four are positions in what is held.
   private int dueEnd;
   private int keptEnd;
   private int lastReplyEnd;
+  private int commitEnd;
 
   /** What PostgreSQL's own buffer would have now, which lacks the site's labels. */
   private int blockBytes;
@@ -110,12 +111,23 @@ final class ReplyBuffer {
   /** Has all that is held leave. */
   void flush() {
     dueEnd = heldBytes();
+    commitEnd = 0;
     blockBytes = 0;
   }
 
   /** The client has to get all that is held, whatever becomes of the group. */
   void keep() {
     keptEnd = heldBytes();
+  }
+
+  /** The last reply is the tag of a statement that may have committed, as a {@code CALL} can. */
+  void markCommit() {
+    commitEnd = heldBytes();
+  }
+
+  /** Whether such a tag is held back, so that the client would take an error for its place. */
+  boolean holdsCommit() {
+    return commitEnd > dueEnd;
   }
 
   /**
@@ -151,6 +163,7 @@ final class ReplyBuffer {
       held.dropFirst(sent);
       dueEnd = 0;
       keptEnd = Math.max(0, keptEnd - sent);
+      commitEnd = Math.max(0, commitEnd - sent);
       lastReplyEnd = Math.max(0, lastReplyEnd - sent);
     }
     if (isOver) {

@@ -153,6 +153,26 @@ class SignalsTest {
   }
 
   @Test
+  void aCommitWhoseTagIsHeldBackIsNotReportedAsUndone() throws Exception {
+    // PostgreSQL sends its first block, whose whole messages are too few to fill the site's.
+    Groups.send(
+        writer,
+        false,
+        "DO 'BEGIN INSERT INTO job VALUES (1); COMMIT; END'",
+        "BEGIN",
+        "SELECT repeat('x', 3000) FROM generate_series(1, 5)",
+        "SELECT pg_advisory_xact_lock(1)");
+    awaitWaiters(1);
+    try (RawClient caller = at(Fronted.FAR)) {
+      assertEquals("t", last(caller, "SELECT pg_terminate_backend(" + writer.processId() + ")"));
+    }
+
+    assertEquals("1", fronted.direct("SELECT count(*) FROM job"));
+    assertEquals(List.of("08007"), answers(writer));
+    awaitWaiters(0);
+  }
+
+  @Test
   void theRolesThatMaySignalAreThoseThatMayInPostgres() throws Exception {
     List<String> direct = outcomesAt(fronted.server().port(), fronted.server().port());
     assertTrue(direct.containsAll(List.of("heir, app: t", "warden, boss: 42501")), "" + direct);
