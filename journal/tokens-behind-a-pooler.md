@@ -20,10 +20,11 @@ Every earlier attempt looked for a way to get the token past the pooler. But PgB
 
 So after `use_token`, a session reports its name as `shop tidemark:123`, again whenever the token changes. When the pooler sends `SET application_name='shop tidemark:123';`, `PooledToken` turns that into a replacement of the token. That is exact for each client, at any cache, and a forged token fails only its owner's reads. The recipes needed no change for it, except that two of them skipped the hand-over of a token of 0.
 
-Three details were not obvious.
+Four details were not obvious.
 
 - PgBouncer swallows the replies to its own `SET`. If the token rises in those, its client is never told. So after such a `SET` a session reports its token again with the next reply, changed or not.
 - In the built-in database, `0/0@0.000000` does not raise the token until a read. The name then has a suffix too, until a read or a commit has met the demand. That suffix has the demand's time in it, since PgBouncer sets nothing on a connection whose name is equal, and that one may have an older demand.
+- PgBouncer skips a parameter whose `SET` would take 128 bytes, and only its log says so. From version 16, PostgreSQL escapes each byte of a name that is not ASCII, so eight Japanese letters were enough, and four statements in five ran without their token. The name is now cut to fit.
 - We first rewrote the `SET` into a call of `use_token`. A name with a comma takes the query home, where a forged token failed the `SELECT`, and PgBouncer then closed both connections. It is now a `RESET` and a `SET`, and an unchanged name is left out.
 
 ## Cost

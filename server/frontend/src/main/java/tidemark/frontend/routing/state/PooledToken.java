@@ -21,6 +21,9 @@ final class PooledToken {
 
   private static final String MARK = " tidemark:";
 
+  /** Beside the longest token, this keeps PgBouncer's {@code SET} under the 128 bytes it allows. */
+  private static final int MAX_QUOTED_BYTES = 63;
+
   private static final byte[] SET = "SET ".getBytes(StandardCharsets.ISO_8859_1);
   private static final int MAX_QUERY_BYTES = 2048;
   private static final Pattern RESTORING =
@@ -37,7 +40,23 @@ final class PooledToken {
    */
   static String nameWith(String name, long token, long demandNanos) {
     String demand = demandNanos == 0 ? "" : "+" + Math.floorMod(demandNanos, 10_000_000_000L);
-    return name + MARK + token + demand;
+    return shortened(name) + MARK + token + demand;
+  }
+
+  /** PgBouncer would skip a longer name, and the token with it. Each char stands for a byte. */
+  private static String shortened(String name) {
+    int quotedBytes = name.indexOf('\\') < 0 ? 0 : "E".length();
+    int end = 0;
+    for (; end < name.length(); end++) {
+      quotedBytes += name.charAt(end) == '\'' || name.charAt(end) == '\\' ? 2 : 1;
+      if (quotedBytes > MAX_QUOTED_BYTES) {
+        break;
+      }
+    }
+    while (end > 0 && end < name.length() && (name.charAt(end) & 0xC0) == 0x80) {
+      end--;
+    }
+    return name.substring(0, end);
   }
 
   /**
@@ -52,7 +71,7 @@ final class PooledToken {
     if (!set.find()) {
       return null;
     }
-    boolean isSame = set.group("name").equals(presentName.replaceAll("['\\\\]", "$0$0"));
+    boolean isSame = set.group("name").equals(shortened(presentName).replaceAll("['\\\\]", "$0$0"));
     String others =
         isSame
             ? sql.substring(0, set.start()) + sql.substring(set.end())

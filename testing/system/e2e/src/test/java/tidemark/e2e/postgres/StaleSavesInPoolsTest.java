@@ -221,6 +221,16 @@ class StaleSavesInPoolsTest extends ShopTest {
     }
   }
 
+  @KnownBug(failsWith = "40001")
+  void aPoolsOwnNextWriteByAFunctionIsNotOneThatItsReadHasMissed() throws Exception {
+    try (Visit visit = shop.visit()) {
+      RawClient mate = visit.connect();
+      readWithoutProof(visit, TOTAL);
+      assertEquals("", visit.aheadOfLog(() -> errorsOf(mate, "SELECT cart_set(1, 1)")));
+      assertEquals("", visit.errorsOf(SAVE_AGAIN));
+    }
+  }
+
   /** Leaves the site with no position that came after the read. */
   private static void readWithoutProof(Visit visit, String read) throws Exception {
     visit.cache(Form.QUERIES, List.of(read));
