@@ -165,6 +165,7 @@ among [the known issues](../docs/known-issues.md).
 - [A prepared `use_token` failed whenever it was passed through](bug-token-call-in-postgres.md)
 - [A procedure could not commit after a `Parse` and a `Flush`](bug-call-after-flush.md)
 - [A promoted standby was ignored if it had not replayed an adoption](bug-standby-without-the-adoption.md)
+- [Three ways past the record of servers](bug-past-the-record.md)
 - [A provisional session was ended after its write had run](bug-two-judges-of-a-login.md)
 - [A query of no table ran on an old catalog](bug-tableless-query-on-old-catalog.md)
 - [A query over HTTP took 8 s to fail while PostgreSQL was silent](bug-http-login-outlasted-its-query.md)

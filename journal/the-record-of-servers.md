@@ -87,6 +87,9 @@ failover with no command.
 
 ## What is left
 
+Tests on real processes later found [three ways past the record](bug-past-the-record.md), and a newcomer again stays
+turned away.
+
 Each of these is an operator's order to use that server: all nodes start empty with the wrong URL, a listed name is
 pointed at a copy, or a copy is adopted under the same id and then named in a URL. A new node on an unrelated server also
 serves its own SQL port until the first ping reaches it. A cache that has just started could take log from a node with

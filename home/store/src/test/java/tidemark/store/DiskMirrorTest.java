@@ -252,6 +252,36 @@ class DiskMirrorTest {
   }
 
   @Test
+  void aNodeThatWasTurnedAwayStaysSoUntilOneThatAgreesIsInTouch() throws IOException {
+    startAll(3);
+    stop("db-3");
+    stop("db-2");
+    DiskCluster.eventually(() -> "db-1".equals(database("db-1").leader()) ? 1 : null);
+    start("db-3", new Silent("shop", List.of("staging:5432"), "2"));
+    assertKeptOut("db-3", "the same --postgres");
+    assertFalse(isTurnedAway("db-1"));
+    stop("db-1");
+    assertKeptOut("db-3", "the same --postgres");
+
+    start("db-2", new Silent("shop", List.of("staging:5432"), "2"));
+    awaitAllInStep();
+    assertFalse(isTurnedAway("db-3") || isTurnedAway("db-2"));
+  }
+
+  @Test
+  void aNodeThatWasTurnedAwayLeadsOnceTheRecordRefusesTheOther() throws IOException {
+    list(2);
+    Silent wrong = new Silent("shop", List.of("staging:5432"), "2");
+    start("db-2", wrong);
+    DiskCluster.eventually(() -> "db-2".equals(database("db-2").leader()) ? 1 : null);
+    start("db-1");
+    assertKeptOut("db-1", "the same --postgres");
+    wrong.refusal = "the record lists other servers";
+    DiskCluster.eventually(() -> "db-1".equals(database("db-1").leader()) ? 1 : null);
+    assertFalse(isTurnedAway("db-1"));
+  }
+
+  @Test
   void nodesThatTheRecordRefusesNeitherLeadNorHinderAnotherThoughTheyAreMost() throws IOException {
     list(3);
     for (String name : List.of("db-2", "db-3")) {

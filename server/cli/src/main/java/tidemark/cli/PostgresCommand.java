@@ -149,10 +149,14 @@ public final class PostgresCommand {
         "Have the cluster use this primary from now on, and take the URL's hosts as its servers.",
         "That is for a new host, a second home, a disk that has moved, a copy, or an earlier timeline."
             + " Writes that the primary lacks are lost, so stop any other first. A URL of one host that the"
-            + " cluster already lists leaves the list as it is."
+            + " cluster already lists leaves the list as it is, unless you give --only."
       })
   void adopt(
       @Mixin Target target,
+      @Option(
+              names = "--only",
+              description = "With a URL of one host, remove all others from the cluster's servers.")
+          boolean isWholeList,
       @Option(
               names = "--id",
               paramLabel = "ID",
@@ -169,7 +173,7 @@ public final class PostgresCommand {
       if (link.one("SELECT pg_is_in_recovery()", row -> row.getBoolean(1))) {
         throw new UserError("%s is a standby: promote it first", url);
       }
-      Seat.adopt(link, url, id);
+      Seat.adopt(link, url, isWholeList, id);
       Optional.ofNullable(Seat.read(link))
           .ifPresent(
               seat -> {

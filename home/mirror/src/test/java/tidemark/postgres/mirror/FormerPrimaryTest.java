@@ -124,7 +124,7 @@ class FormerPrimaryTest extends MirrorTest {
   private Link adopt() throws SQLException {
     PostgresUrl url = url();
     Link link = closing(Link.open(url));
-    Seat.adopt(link, url, null);
+    Seat.adopt(link, url, /* isWholeList= */ false, null);
     return link;
   }
 

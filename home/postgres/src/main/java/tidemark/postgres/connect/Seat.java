@@ -223,9 +223,11 @@ public record Seat(
    * after adoptions that it has never heard of. The URL's hosts become those of each record, unless
    * it has only one, which the record already lists.
    *
+   * @param isWholeList whether they do even then
    * @param id that of this cluster's record, if the database has lost it or holds another
    */
-  public static void adopt(Link primary, PostgresUrl url, @Nullable String id) throws SQLException {
+  public static void adopt(Link primary, PostgresUrl url, boolean isWholeList, @Nullable String id)
+      throws SQLException {
     long nowMillis =
         primary.one("SELECT (1000 * extract(epoch FROM now()))::int8", row -> row.getLong(1));
     String own = primary.cluster().publication();
@@ -252,7 +254,9 @@ public record Seat(
             return adopted;
           }
           List<String> hosts =
-              given.size() == 1 && before.hosts().contains(host) ? before.hosts() : given;
+              !isWholeList && given.size() == 1 && before.hosts().contains(host)
+                  ? before.hosts()
+                  : given;
           return adopted.with(new ServerRecord(before.id(), adoption, url.database(), hosts));
         });
   }

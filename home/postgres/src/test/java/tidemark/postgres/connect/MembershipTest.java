@@ -17,6 +17,7 @@ import tidemark.core.Reign;
 import tidemark.core.ServerRecord;
 import tidemark.postgres.connect.PostgresUrl.Host;
 import tidemark.postgres.connect.PrimaryChoice.Role;
+import tidemark.testkit.KnownBug;
 
 /** Which hosts the cluster's record lets a home node use. Nothing is dialled. */
 class MembershipTest {
@@ -100,6 +101,16 @@ class MembershipTest {
     start(A, B);
     see(A, "a", FIRST, AT_A);
     assertTrue(choice.allows(A));
+  }
+
+  @KnownBug(failsWith = "it uses the other cluster's server")
+  void aNewNodeRefusesTheServerOfAClusterThatHasTheSameNamesForItsOwn() throws IOException {
+    start(STAGING);
+    Reign unrelated = new Reign(9, 1);
+    ServerRecord alike = ServerRecord.first(0, "shop", OURS.hosts());
+    see(STAGING, "staging", unrelated, new Seat(A.toString(), "staging", unrelated).with(alike));
+    choice.onKeptRecord(OURS);
+    assertFalse(choice.allows(STAGING), "it uses the other cluster's server");
   }
 
   @Test

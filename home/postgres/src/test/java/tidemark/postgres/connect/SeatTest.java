@@ -19,7 +19,7 @@ class SeatTest {
       try (Link blue = Link.open(url);
           Link green = Link.open(url.forCluster(new ClusterName("green-2")))) {
         blue.execute("CREATE PUBLICATION tidemark; CREATE PUBLICATION tidemark_cluster_green_2");
-        Seat.adopt(green, url, null);
+        Seat.adopt(green, url, /* isWholeList= */ false, null);
         Seat adopted = Seat.read(green);
 
         assertNotEquals(0, adopted.reign().adoption());
@@ -47,15 +47,15 @@ class SeatTest {
         Seat.reserve(link);
         assertEquals(first, Seat.read(link).record());
 
-        Seat.adopt(link, wider, null);
+        Seat.adopt(link, wider, /* isWholeList= */ false, null);
         Seat.record(link, url, used.with(first));
-        Seat.adopt(link, url, null);
+        Seat.adopt(link, url, /* isWholeList= */ false, null);
         ServerRecord last = Seat.read(link).record();
         assertTrue(last.replaces(first));
         assertEquals(List.of(own, "127.0.0.1:1"), last.hosts());
 
         link.execute("COMMENT ON PUBLICATION tidemark IS NULL");
-        Seat.adopt(link, url, first.id());
+        Seat.adopt(link, url, /* isWholeList= */ false, first.id());
         assertTrue(Seat.read(link).record().replaces(first));
       }
     }

@@ -240,6 +240,9 @@ public final class Election implements ReplicatedLog {
       return;
     }
     others = List.copyOf(peers.inTouch().values());
+    if (!hasTakenPart) {
+      peers.noteOverrulers(source);
+    }
     hasTakenPart |= stage().hasLeader();
     isTurnedAway = !hasTakenPart && !peers.strangers().isEmpty() && !peers.hasMajority();
     if (role instanceof Lead lead) {

@@ -48,6 +48,9 @@ final class Peers {
   /** One whose connection has broken is left out until it speaks again. */
   private final Map<String, Contact> contacts = new TreeMap<>();
 
+  /** Those that have turned this newcomer away. Their silence does not put it in the right. */
+  private final Map<String, Message.Standing> overrulers = new TreeMap<>();
+
   private long tick;
 
   Peers(Scheduler scheduler, Network network, Members members) {
@@ -116,11 +119,30 @@ final class Peers {
 
   /** Those that would mirror another database, or none, and that the record does not rule out. */
   Map<String, Message.Standing> strangers() {
-    return where(
-        contact ->
-            isHeard(contact)
-                && !contact.hasSameSource
-                && contact.standing.source().refusal().isEmpty());
+    Map<String, Message.Standing> found = new TreeMap<>(overrulers);
+    found.putAll(where(contact -> isHeard(contact) && isStranger(contact)));
+    return found;
+  }
+
+  private static boolean isStranger(Contact contact) {
+    return !contact.hasSameSource && contact.standing.source().refusal().isEmpty();
+  }
+
+  /**
+   * Has a newcomer remember those that already mirror something else, until a node that agrees with
+   * it is in touch or the record rules them out.
+   */
+  void noteOverrulers(Source own) {
+    overrulers.putAll(
+        where(
+            contact ->
+                isHeard(contact)
+                    && contact.standing.stage().hasLeader()
+                    && contact.standing.source().isSurelyNot(own)));
+    overrulers.keySet().removeAll(where(contact -> !isStranger(contact)).keySet());
+    if (!inTouch().isEmpty()) {
+      overrulers.clear();
+    }
   }
 
   /** It errs towards no, since it goes by the clock. */

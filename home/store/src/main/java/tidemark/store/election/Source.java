@@ -41,6 +41,15 @@ record Source(
     return isSameServer && database.equals(other.database);
   }
 
+  /** Whether the two were given different things, and no failover or outage can be the cause. */
+  boolean isSurelyNot(Source other) {
+    return !database.equals(other.database)
+        || (Collections.disjoint(hosts, other.hosts)
+            && !server.isEmpty()
+            && !other.server.isEmpty()
+            && !server.equals(other.server));
+  }
+
   String describe() {
     String which = server.isEmpty() ? "" : " (the server that started at " + server + ")";
     return hosts.isEmpty() ? "no PostgreSQL" : String.join(",", hosts) + "/" + database + which;

@@ -15,6 +15,7 @@ import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
 import tidemark.harness.Session;
 import tidemark.testkit.FreePorts;
+import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** A home node's file names another server, which has the same database and roles. */
@@ -74,6 +75,23 @@ class WrongPostgresTest {
       machines.startHome(WRONG, "db-2", real, both);
       Eventually.expect("a write through the mended node", () -> write(machines, CACHE, 3));
       assertEquals("3", stored(real));
+    }
+  }
+
+  @KnownBug(failsWith = "a write went to the wrong server")
+  void aCacheWithNoDiskSendsNothingToAWrongNodeThatIsUpFirst(@TempDir Path dir) throws Exception {
+    try (Postgres real = Postgres.startLogical(Postgres.versions().getLast());
+        Postgres staging = Postgres.startLogical(Postgres.versions().getLast());
+        Machines machines = new Machines(dir, "db-1", "db-2", "eu-1")) {
+      Machines.prepare(staging);
+      String both = startRight(machines, real);
+      awaitRecord(dir.resolve("data-" + RIGHT + "/TIMELINES"));
+      machines.kill(RIGHT);
+      machines.kill(CACHE);
+      machines.startHome(WRONG, "db-2", staging, both);
+      machines.startCache(CACHE, "eu-1", "db = " + both);
+      Eventually.expect("a write", () -> write(machines, CACHE, 2));
+      assertEquals("1", stored(staging), "a write went to the wrong server");
     }
   }
 
@@ -158,6 +176,34 @@ class WrongPostgresTest {
         Eventually.expect("a write", () -> write(machines, CACHE, 2));
         assertEquals("2", stored(standby));
       }
+    }
+  }
+
+  @Test
+  void oneOfTwoHostsThatAnAdoptionHasRemovedCannotTakeOver(@TempDir Path dir) throws Exception {
+    try (Postgres real = Postgres.startLogical(Postgres.versions().getLast());
+        Machines machines = new Machines(dir, "db-1")) {
+      Machines.prepare(real);
+      try (Postgres retired = real.startStandby()) {
+        String alone = "db-1=" + machines.address(RIGHT);
+        machines.startHome(RIGHT, "db-1", Machines.url(real, retired), alone);
+        awaitComment(real, "Record");
+        Programs.run(Programs.tidemark("postgres", "adopt", "--only", Machines.url(real)))
+            .requireSuccess();
+        awaitComment(retired, "Record \\w+ generation [1-9]");
+        machines.kill(RIGHT);
+        retired.promote();
+        machines.startHome(RIGHT, "db-1", retired, alone);
+        awaitRefusal(machines, RIGHT);
+        assertThrows(SQLException.class, () -> write(machines, RIGHT, 2));
+      }
+    }
+  }
+
+  private static void awaitComment(Postgres server, String regex) throws Exception {
+    String count = "SELECT count(*) FROM pg_publication WHERE obj_description(oid) ~ ?";
+    try (Session direct = Machines.direct(server)) {
+      Eventually.expect("the record", () -> direct.read(count, regex).equals("1"));
     }
   }
 
