@@ -37,6 +37,10 @@ stops the log on every path, the direct one to home included, so the site rightl
 release the log once PostgreSQL has run the write. That a write gets past a paused relay in time is not tested, since only
 its speed would show it.
 
+A test of the standby failed only in its whole class, and four bisections looked for what an earlier test had left behind.
+Nothing had. It ran 2 ms from home, and needs a site whose fastest trip is over 5 ms, which holds only while the code is cold
+or the machine is busy. It runs at 6 ms now.
+
 ## What they found in the new check
 
 | Found by | Fault |

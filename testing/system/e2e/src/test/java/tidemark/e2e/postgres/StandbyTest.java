@@ -87,7 +87,8 @@ class StandbyTest {
             dir,
             Postgres.versions().getLast(),
             "",
-            2,
+            // Within 5 ms of home, a transaction that has written reads only in PostgreSQL.
+            6,
             8,
             ProofTest.resource("standby.sql"),
             "--exclude=left_out*",
