@@ -14,8 +14,9 @@ abstract class ShopTest {
 
   Shop shop;
 
+    /** Within 5 ms of home, a site answers no read in a transaction that has written. */
   int roundTripMillis() {
-    return 2;
+    return 6;
   }
 
   @BeforeAll
