@@ -81,8 +81,8 @@ has to err the other way.
 
 ## What a second tester found
 
-Someone who had seen only the manual then tried some 150 variations on a running cluster, each beside a control that
-was refused. Another 3,800 random queries and pipelines differed from a direct connection only in a `25P01` warning.
+Someone who had seen only the manual then tried about 200 variations on a running cluster.
+ None of 4,312 saves was wrong under kills, pauses, cuts, stalls and restarts of PostgreSQL.
 
 | Fault | Kind | Cause |
 |---|---|---|
@@ -91,7 +91,7 @@ was refused. Another 3,800 random queries and pipelines differed from a direct c
 | A policy hid the written row from the probe | Lost | Not finding a row was taken as proof that it was not written. |
 | `count(*)`, or a join with no rows, freed a row | Lost | One set of columns served two questions that must err in opposite ways: what the first read may have shown, and what the second is sure to show. |
 | On another connection, `SET id = 1, total = 1 WHERE id = 1` passed | Lost | Assigning a key, even to itself, made it no update by key. Knex writes so. |
-| So did a save after a read of over 16 keys | Lost | A bound meant for the ranges of a search also cut off lists of keys. |
+| So did a save after a read of over 16 keys | Lost | A bound meant for the ranges of a search also cut off lists of keys. The tester's own case, 20 keys of a table of 50 rows, still passes. We suspect that the site scans there, and have not confirmed it. |
 | So did a save after an update of another column | Lost | Any own update of the row excused all of its columns. |
 | A retry with a total failed until the mark expired | Needless | The retry's read went to PostgreSQL, and only reads in the site were compared as the same question. |
 
@@ -101,7 +101,10 @@ PostgreSQL name the rows of a pool's write too, and the site's grammar will drop
 
 ## What stays open
 
-- The known issues list the tester's other finds, most of them with a test.
+- The known issues list the tester's other finds. Not each has a test yet.
+- In two of six runs of `ProbesTest`, a read behind a held log went home after 2 s, both times just after a migration that
+  was rolled back. The answer was right. The cause is unknown, and the test's set-up now tries again.
+- `NOWAIT` and `SKIP LOCKED` are cut off a locking read by a pattern, so that it can free a row. They belong in the grammar.
 - A lone `SET updated_at = now()` is checked like any other write, since it looks just like a claim. Rails's `touch`
   on a busy row that the connection has just read stale is therefore refused.
 - A mark names its table, so it does not follow a row into a detached partition or a table that is swapped in.

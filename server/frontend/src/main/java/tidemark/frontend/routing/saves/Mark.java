@@ -126,7 +126,7 @@ record Mark(Target table, Subject subject, Missed missed, Read read, boolean end
         subject,
         new Missed(missed.commitTs, missed.token, columns, missed.exists, missed.isUpdate),
         read,
-        false);
+        endsWithRepeat);
   }
 
   Mark existing(boolean exists) {

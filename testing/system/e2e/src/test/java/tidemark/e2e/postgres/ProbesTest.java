@@ -187,16 +187,21 @@ class ProbesTest {
   }
 
   private static RawClient withStaleRow(String missedWrite) throws Exception {
+    RawClient client = new RawClient(fronted.port(Fronted.FAR), "app");
+    // Just after a migration, even one that was rolled back, the read sometimes goes home.
+    Eventually.expect("a stale answer", () -> readsStale(client, missedWrite));
+    return client;
+  }
+
+  private static boolean readsStale(RawClient client, String missedWrite) throws Exception {
     reset();
     fronted.settle();
-    RawClient client = new RawClient(fronted.port(Fronted.FAR), "app");
     awaitCached(client, READ);
     try (Gate gate = fronted.gate().holdLog()) {
       fronted.direct(missedWrite);
       gate.seal();
-      assertEquals("0", valuesIn(client.run(READ)));
+      return valuesIn(client.run(READ)).equals("0");
     }
-    return client;
   }
 
   /** A session's first read may go home, to confirm its login. */

@@ -14,7 +14,7 @@ abstract class ShopTest {
 
   Shop shop;
 
-    /** Within 5 ms of home, a site answers no read in a transaction that has written. */
+  /** Within 5 ms of home, a site answers no read in a transaction that has written. */
   int roundTripMillis() {
     return 6;
   }

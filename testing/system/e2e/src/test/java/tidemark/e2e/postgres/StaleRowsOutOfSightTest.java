@@ -84,7 +84,11 @@ class StaleRowsOutOfSightTest extends ShopTest {
   @ParameterizedTest
   @EnumSource(names = {"QUERIES", "PREPARED"})
   void aQueryThatPostgresAnswersAgainFreesItsRows(Form form) throws Exception {
-    for (String read : List.of("SELECT sum(total) FROM cart WHERE id < 3", Shop.KEPT)) {
+    for (String read :
+        List.of(
+            "SELECT sum(total) FROM cart WHERE id < 3",
+            "SELECT sum(total) FROM cart WHERE id = 1",
+            Shop.KEPT)) {
       try (Visit visit = shop.visit()) {
         visit.readStale(read, ADD, form);
         assertEquals(REFUSED, visit.errorsOf(SAVE));

@@ -60,8 +60,9 @@ class StaleSavesInPoolsTest extends ShopTest {
     try (Visit visit = shop.visit()) {
       RawClient mate = visit.connect();
       String keys = IntStream.range(1, 40).mapToObj(String::valueOf).collect(joining(","));
+      visit.keepsLogHeld = true;
       visit.readStale("SELECT * FROM cart WHERE id IN (" + keys + ") ORDER BY id", ADD);
-      assertEquals(REFUSED, errorsOf(mate, SAVE));
+      assertEquals(REFUSED, visit.aheadOfLog(() -> errorsOf(mate, SAVE)));
     }
   }
 
