@@ -58,6 +58,10 @@ one, a later change of the catalog hid a migration that the read had missed, sin
 the other, a row whose deletion was missed had been made again, and the probe took its second deletion for the first. One
 upsert was refused as an insert though it updated, and its cause is not known (`simulate --postgres --replay 76`).
 
+Seeds 326, 981 and 989 break the bound on staleness with an answer from PostgreSQL. In the first two, a former primary
+still ran. In the third, home's nodes were using different servers at that moment, so we take it for the same. None of
+the three is in the suite.
+
 Most of the other failures were the judge's own. It had forgotten that a join seeks rows by key, that tables swap names,
 that two rows are a bulk change in some runs, and that the model's writers take no locks.
 

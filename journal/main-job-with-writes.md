@@ -18,10 +18,12 @@ Each pair ran alternately on a machine of 32 cores that did nothing else, in fro
 | a4563a02 (0.3.0) | 4,915, 0.25, 0.25 | 5,177, 4.3, 4.3 | 5,210, 8.1, 8.8 | 0 | 14,156, 156, 156 | 0 | 0 | 4.9, 5.1, 5.2 | 404,119, 0, 0 |
 | fa551a1e | 6.9, 4.8, 5.3 | 27.5, 15.0, 16.3 | 62, 22, 23 | 0.008, 0.010, 0.017% | 161, 159, 160 | 41, 47, 70 | 0 | 7.2, 6.8, 7.1 | 28, 19, 18,025 |
 | fa551a1e, `reply_wait = 10ms` | 0.29, 0.33, 0.74 | 6.0, 7.6, 17.4 | 64, 46, 59 | 0.020, 0.017, 0.015% | 163, 165, 169 | 92, 75, 65 | 0, 0, 10 | 6.0, 6.2, 6.8 | 7,226, 5,081, 26,926 |
+| a4563a02 again | 0.28, 0.26, 0.27 | 4.5, 4.4, 4.7 | 8.7, 8.5, 9.3 | 0 | 157, 156, 157 | 0 | 0 | 5.7, 5.4, 5.4 | 0, 0, 3,650 |
+| 516ace22, with the testers' finds mended | 5.2, 4.7, 4.6 | 16.6, 14.5, 14.3 | 24, 20, 19 | 0.010, 0.012, 0.014% | 159, 159, 159 | 46, 54, 64 | 0 | 7.3, 6.8, 6.7 | 20, 8,548, 8,115 |
 
 The host took 1,097 s of processor time from the first run of 0.3.0, so the manual leaves it out. It took 25 to 145 s
 from each pair of runs of fa551a1e, against under 10 s elsewhere, and a profiler ran in one cache beside `reply_wait`. So
-those two rows err slow. No answer was wrong. Up to 313 answers of a run were in doubt, on 0.3.0 too.
+those two rows err slow. No answer was wrong. Up to 606 answers of a run were in doubt, on 0.3.0 too.
 
 ## What each change gains
 
@@ -43,11 +45,11 @@ In the profiles, 20 to 24% of a cache's samples in Java code were the check's. T
 about 5 µs for each read and 220 µs for each write. The old check took 1,300 to 3,100 µs for each write. About a third of
 a write's share was in one step, which we take to be the decoding of every range of each unresolved search. That now
 compares their hashes first. We have
-not timed that change, nor a session that reads only quiet rows.
+not timed that change by itself, nor a session that reads only quiet rows.
 
 ## What is unexplained
 
-- Two of the six runs had a p99.9 of over 200 ms, with writes of up to 1.4 s and a few `53000`s. Our guess is a queue
+- Two of the nine runs had a p99.9 of over 200 ms, with writes of up to 1.4 s and a few `53000`s. Our guess is a queue
   on a busy row whose lock is held for a second trip, which then uses up the benchmark's connections. We have no trace.
 - In the warm-up, writes get `53000` because their reads are not resolved within 2 s. A cold cache's log is that far
-  behind. On 0.3.0 nothing failed there in two runs of three.
+  behind. On 0.3.0 nothing failed there in four runs of six.

@@ -101,8 +101,9 @@ PostgreSQL name the rows of a pool's write too, and the site's grammar will drop
 
 ## What stays open
 
+- The check has about 3,600 lines in the site and the gateway together, so it has missed the goal of 2,000.
 - The known issues list the tester's other finds. Not each has a test yet.
-- In two of six runs of `ProbesTest`, a read behind a held log went home after 2 s, both times just after a migration that
+- In two of ten runs of `ProbesTest`, a read behind a held log went home after 2 s, both times just after a migration that
   was rolled back. The answer was right. The cause is unknown, and the test's set-up now tries again.
 - `NOWAIT` and `SKIP LOCKED` are cut off a locking read by a pattern, so that it can free a row. They belong in the grammar.
 - A lone `SET updated_at = now()` is checked like any other write, since it looks just like a claim. Rails's `touch`
