@@ -103,8 +103,13 @@ PostgreSQL name the rows of a pool's write too, and the site's grammar will drop
 
 - The check has about 3,600 lines in the site and the gateway together, so it has missed the goal of 2,000.
 - The known issues list the tester's other finds. Not each has a test yet.
-- In two of ten runs of `ProbesTest`, a read behind a held log went home after 2 s, both times just after a migration that
-  was rolled back. The answer was right. The cause is unknown, and the test's set-up now tries again.
+- In three of a dozen runs of `ProbesTest`, a read just after a `DROP TABLE` that was rolled back went home, or counted as
+  having missed a change of the whole table. We suppose that home compares the table then, and have not confirmed it. That
+  story now has a cluster to itself.
+- A migration made straight in PostgreSQL just after a read counted as missed in 29 of 80 tries. The tests' `closeReads`
+  asked a strong read, which goes home and gets the cache no proof. It now waits for a proof, yet 32 of 80 still counted.
+  The read was judged up to a position after the migration, and we do not know why. With a write's position and a seal
+  in between, none of 80 did. This errs towards a needless refusal.
 - `NOWAIT` and `SKIP LOCKED` are cut off a locking read by a pattern, so that it can free a row. They belong in the grammar.
 - A lone `SET updated_at = now()` is checked like any other write, since it looks just like a claim. Rails's `touch`
   on a busy row that the connection has just read stale is therefore refused.

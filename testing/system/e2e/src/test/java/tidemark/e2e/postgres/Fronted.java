@@ -153,8 +153,7 @@ record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
 
   /**
    * Waits until the pool is idle, home has read the catalog, and the far site has every commit so
-   * far and knows its token. No earlier read then makes a row stale for a later write. Home looks
-   * at the catalog before it gives a token.
+   * far and knows its token. Home looks at the catalog before it gives a token.
    */
   void settle() throws Exception {
     awaitIdlePool();
@@ -162,7 +161,10 @@ record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
     Eventually.expect(
         "a statement to pass through",
         () -> {
-          closeReads();
+          try (Session strong = far()) {
+            strong.write("SET tidemark.max_staleness = 0");
+            strong.read("SELECT now()");
+          }
           token.set(positionThrough(FAR));
           return true;
         });
@@ -187,11 +189,21 @@ record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
         () -> cluster.metric("db-1", "tidemark_pool_waiting") >= sessions);
   }
 
-  /** Has home give the far node a position, so that no read so far can miss a later commit. */
-  void closeReads() throws SQLException {
-    try (Session strong = far()) {
-      strong.write("SET tidemark.max_staleness = 0");
-      strong.read("SELECT now()");
+  /**
+   * Waits until the far node has a proof from after this call, so that no read so far can miss a
+   * later commit. Only such a proof lets it answer a read that may be no older than the call.
+   */
+  void closeReads() throws SQLException, InterruptedException {
+    long calledNanos = System.nanoTime();
+    try (Session session = far()) {
+      Eventually.expect(
+          "a proof from after the last read",
+          () -> {
+            long millis = Math.min(1_000, (System.nanoTime() - calledNanos) / 1_000_000);
+            session.write("SET tidemark.max_staleness = '" + millis + "ms'");
+            session.read("SELECT lower('A')");
+            return session.source().equals("node");
+          });
     }
   }
 

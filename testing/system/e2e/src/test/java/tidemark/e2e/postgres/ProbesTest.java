@@ -10,6 +10,7 @@ import static tidemark.e2e.postgres.RawClient.query;
 import static tidemark.e2e.postgres.RawClient.valuesIn;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,11 +44,12 @@ class ProbesTest {
       """;
   private static final String READ = "SELECT n FROM cart WHERE id = 1";
 
+  @TempDir private static Path root;
   private static Fronted fronted;
 
   @BeforeAll
-  static void start(@TempDir Path dir) throws Exception {
-    fronted = Fronted.start(dir, 1, 8, SCHEMA);
+  static void start() throws Exception {
+    fronted = Fronted.start(Files.createTempDirectory(root, "cluster"), 1, 8, SCHEMA);
     fronted.direct("CREATE ROLE clerk LOGIN");
     fronted.trustEveryone();
   }
@@ -70,7 +72,6 @@ class ProbesTest {
         "BEGIN|SAVEPOINT s|SELECT put(1)|SELECT put(2)|ROLLBACK TO s|SELECT put(2)|COMMIT",
         "SET search_path = ''|SET client_encoding = LATIN1|INSERT INTO public.cart VALUES (2, 0)",
         "SET client_min_messages = debug1|INSERT INTO cart VALUES (2, 0)",
-        "BEGIN|ALTER TABLE cart RENAME TO c|INSERT INTO c VALUES (2, 0)|DROP TABLE c CASCADE|ABORT",
         "VACUUM cart|CREATE INDEX CONCURRENTLY i ON cart (n)|DROP INDEX CONCURRENTLY i",
         "DO $$BEGIN PERFORM put(2); END$$"
       })
@@ -103,6 +104,22 @@ class ProbesTest {
     }
     try (RawClient client = withStaleRow()) {
       assertEquals(expected, answers(client, script, false));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTransactionMayRenameAndDropTheStaleRowsTable(boolean isExtended) throws Exception {
+    String script =
+        "BEGIN|ALTER TABLE cart RENAME TO c|INSERT INTO c VALUES (2, 0)|DROP TABLE c CASCADE|ABORT";
+    try (RawClient client = withStaleRow();
+        RawClient direct = new RawClient(fronted.server().port(), "app")) {
+      List<String> given = answers(client, script, isExtended);
+      assertEquals(answers(direct, script, isExtended), given);
+    } finally {
+      // Some time after even such a rollback, the log can report a change of the whole table.
+      stop();
+      start();
     }
   }
 
@@ -187,21 +204,16 @@ class ProbesTest {
   }
 
   private static RawClient withStaleRow(String missedWrite) throws Exception {
-    RawClient client = new RawClient(fronted.port(Fronted.FAR), "app");
-    // Just after a migration, even one that was rolled back, the read sometimes goes home.
-    Eventually.expect("a stale answer", () -> readsStale(client, missedWrite));
-    return client;
-  }
-
-  private static boolean readsStale(RawClient client, String missedWrite) throws Exception {
     reset();
     fronted.settle();
+    RawClient client = new RawClient(fronted.port(Fronted.FAR), "app");
     awaitCached(client, READ);
     try (Gate gate = fronted.gate().holdLog()) {
       fronted.direct(missedWrite);
       gate.seal();
-      return valuesIn(client.run(READ)).equals("0");
+      assertEquals("0", valuesIn(client.run(READ)));
     }
+    return client;
   }
 
   /** A session's first read may go home, to confirm its login. */

@@ -732,7 +732,7 @@ class SessionsTest {
   @Test
   void readsGoToPostgresWhileTheLogIsStalled() throws Exception {
     try (Session session = fronted.far()) {
-      fronted.settle();
+      fronted.closeReads();
       fronted.cluster().fault("stall", "eu");
       session.write("UPDATE item SET name = 'stalled' WHERE id = 1");
       assertEquals("stalled", session.read(NAME));
