@@ -161,10 +161,7 @@ record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
     Eventually.expect(
         "a statement to pass through",
         () -> {
-          try (Session strong = far()) {
-            strong.write("SET tidemark.max_staleness = 0");
-            strong.read("SELECT now()");
-          }
+          readClock();
           token.set(positionThrough(FAR));
           return true;
         });
@@ -204,6 +201,14 @@ record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
             session.read("SELECT lower('A')");
             return session.source().equals("node");
           });
+    }
+  }
+
+  /** A trip to PostgreSQL. Unlike {@link #closeReads}, it works while the site's log is held. */
+  void readClock() throws SQLException {
+    try (Session strong = far()) {
+      strong.write("SET tidemark.max_staleness = 0");
+      strong.read("SELECT now()");
     }
   }
 
