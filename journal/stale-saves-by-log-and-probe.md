@@ -106,6 +106,9 @@ PostgreSQL name the rows of a pool's write too, and the site's grammar will drop
 - In three of a dozen runs of `ProbesTest`, a read just after a `DROP TABLE` that was rolled back went home, or counted as
   having missed a change of the whole table. We suppose that home compares the table then, and have not confirmed it. That
   story now has a cluster to itself.
+- A read that is unresolved when the log's history changes makes its whole table stale. `SecondHomeTest` failed so in one
+  run of three, though it had read the row again. We take it that PostgreSQL answered that read before there was a mark to
+  free. The test now reads in the site first.
 - A migration made straight in PostgreSQL just after a read counted as missed in 29 of 80 tries. The tests' `closeReads`
   asked a strong read, which goes home and gets the cache no proof. It now waits for a proof, yet 32 of 80 still counted.
   The read was judged up to a position after the migration, and we do not know why. With a write's position and a seal
