@@ -41,6 +41,10 @@ record FeedCounters(
         "How far the watermark trails home, not counting the distance.",
         feed::lagSeconds);
     metrics.gauge(
+        "tidemark_proof_age_seconds",
+        "The time since the newest probe that home has answered was sent.",
+        feed::proofAgeSeconds);
+    metrics.gauge(
         "tidemark_home_round_trip_seconds",
         "The smoothed round trip of the site's probes.",
         () -> feed.roundTripNanos() / 1e9);

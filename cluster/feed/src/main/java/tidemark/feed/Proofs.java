@@ -46,6 +46,13 @@ record Proofs(
     return sentNanos.length > 0 && sentNanos[sentNanos.length - 1] < probeNanos;
   }
 
+  /** Since the newest answered probe was sent, by the probe clock; NaN if there is none. */
+  double ageSeconds(long probeNanos) {
+    return sentNanos.length == 0
+        ? Double.NaN
+        : (probeNanos - sentNanos[sentNanos.length - 1]) / 1e9;
+  }
+
   long silenceNanos(long elapsedNanos) {
     return closedTs.length == 0 ? Long.MAX_VALUE / 2 : elapsedNanos - heardNanos;
   }

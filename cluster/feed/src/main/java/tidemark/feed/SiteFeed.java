@@ -256,6 +256,10 @@ public final class SiteFeed implements Feed, SiteRelay {
         != UNPROVED;
   }
 
+  double proofAgeSeconds() {
+    return freshness.proofs().ageSeconds(probeClock.at(scheduler.nowNanos()));
+  }
+
   @Override
   public long nowMicros() {
     return isMirror

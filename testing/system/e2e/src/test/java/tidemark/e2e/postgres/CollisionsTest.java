@@ -1,6 +1,7 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidemark.e2e.postgres.Groups.ask;
 import static tidemark.e2e.postgres.Groups.last;
@@ -132,10 +133,8 @@ class CollisionsTest {
     return "node".equals(reader.parameters.get("tidemark.source"));
   }
 
-  /** No read so far misses the write, or a blind update of its row would be refused. */
   private static void stallAnd(String write) throws Exception {
-    fronted.closeReads();
-    fronted.cluster().fault("stall", "eu");
+    fronted.gate().holdLog();
     fronted.direct(filled(write));
   }
 
@@ -143,10 +142,12 @@ class CollisionsTest {
     stallAnd("INSERT INTO person VALUES (#, 'p#', #, #)");
   }
 
-  /** Sends each part between bars as a group. */
+  /** Sends each part between bars as a group. PostgreSQL may fail one, but the site may not. */
   private void write(String groups, boolean isSimple) throws IOException {
     for (String sql : filled(groups).split("\\|", -1)) {
-      ask(writer, isSimple, sql);
+      String answer = ask(writer, isSimple, sql).getLast();
+      assertFalse(answer.equals("53000"), sql);
+      assertFalse(answer.equals("40001") && !groups.contains("REPEATABLE READ"), sql);
     }
   }
 
@@ -344,7 +345,11 @@ class CollisionsTest {
     if (isOwnTransaction) {
       last(reader, "BEGIN");
     }
-    last(isOwnTransaction ? reader : writer, filled("UPDATE person SET name = 'y#' WHERE id = #"));
+    assertEquals(
+        "UPDATE 1",
+        last(
+            isOwnTransaction ? reader : writer,
+            filled("UPDATE person SET name = 'y#' WHERE id = #")));
     assertEquals("1", readAsTheLogResumes(read));
   }
 

@@ -192,7 +192,7 @@ class ForwardingTest {
   @ParameterizedTest
   @ValueSource(strings = {"eu-1", "eu-2"})
   void aUserIsSentHomeWhileTheSitesLogStandsStill(String cache) throws Exception {
-    fronted.cluster().fault("stall", "eu");
+    fronted.gate().holdLog();
     try {
       assertTrue(sendsHome(send(portOf(cache), "POST", "/count", "")));
     } finally {

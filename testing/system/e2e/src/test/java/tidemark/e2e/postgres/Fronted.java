@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,6 +28,9 @@ import tidemark.testkit.Postgres;
  */
 record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
   static final String FAR = "eu-1";
+
+  /** A cache counts each proof as a little older than it is, in case its clock runs slow. */
+  private static final Duration CLOCK_MARGIN = Duration.ofMillis(10);
 
   private interface Launcher {
     DevCluster start(Path dir, String... flags) throws IOException, InterruptedException;
@@ -153,10 +157,12 @@ record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
 
   /**
    * Waits until the pool is idle, home has read the catalog, and the far site has every commit so
-   * far and knows its token. Home looks at the catalog before it gives a token.
+   * far, knows its token and has closed its reads. Home looks at the catalog before it gives a
+   * token.
    */
   void settle() throws Exception {
     awaitIdlePool();
+    awaitProof("eu");
     AtomicLong token = new AtomicLong();
     Eventually.expect(
         "a statement to pass through",
@@ -187,25 +193,33 @@ record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
   }
 
   /**
-   * Waits until the far node has a proof from after this call, so that no read so far can miss a
-   * later commit. Only such a proof lets it answer a read that may be no older than the call.
+   * Returns once the far site has every commit so far, and can tell what each read so far has
+   * missed. Until then a read counts as having missed a later commit too, and a write of that row
+   * through the site may rightly get {@code 40001}.
    */
   void closeReads() throws SQLException, InterruptedException {
-    long calledNanos = System.nanoTime();
-    try (Session session = far()) {
+    awaitProof("eu");
+    cluster.awaitLog("eu", position());
+  }
+
+  /**
+   * Waits for home's answer to a probe from after this call, so that no read so far counts as
+   * having missed a later commit. It works while the site's log is held.
+   */
+  void awaitProof(String site) throws InterruptedException {
+    long sinceNanos = System.nanoTime() + CLOCK_MARGIN.toNanos();
+    for (String cache : cluster.runningCaches(site)) {
       Eventually.expect(
-          "a proof from after the last read",
+          cache + " to have a new proof",
           () -> {
-            long millis = Math.min(1_000, (System.nanoTime() - calledNanos) / 1_000_000);
-            session.write("SET tidemark.max_staleness = '" + millis + "ms'");
-            session.read("SELECT lower('A')");
-            return session.source().equals("node");
+            double seconds = (System.nanoTime() - sinceNanos) / 1e9;
+            return cluster.metric(cache, "tidemark_proof_age_seconds") < seconds;
           });
     }
   }
 
-  /** A trip to PostgreSQL. Unlike {@link #closeReads}, it works while the site's log is held. */
-  void readClock() throws SQLException {
+  /** A trip to PostgreSQL. */
+  private void readClock() throws SQLException {
     try (Session strong = far()) {
       strong.write("SET tidemark.max_staleness = 0");
       strong.read("SELECT now()");

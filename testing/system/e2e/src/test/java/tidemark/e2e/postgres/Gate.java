@@ -26,8 +26,12 @@ final class Gate implements AutoCloseable {
     this.site = site;
   }
 
-  /** Returns once the site has every commit so far, and will get no later one. */
+  /**
+   * Returns once the site has every commit so far, and will get no later one. No read so far counts
+   * as having missed those.
+   */
   Gate holdLog() throws IOException, InterruptedException, SQLException {
+    fronted.awaitProof(site);
     cluster.awaitLog(site, fronted.position());
     cluster.fault("stall", site);
     return this;

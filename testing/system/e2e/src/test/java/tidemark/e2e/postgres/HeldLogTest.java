@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
@@ -82,6 +83,19 @@ class HeldLogTest {
       assertEquals("7", fronted.direct(READ));
       assertEquals("7", far.read(READ));
       assertNotEquals("node", far.source());
+    }
+  }
+
+  /** Home is probed every 50 ms, so a gate that did not wait for that would fail most rounds. */
+  @RepeatedTest(10)
+  void aReadFromBeforeTheLogWasHeldRefusesNoWrite() throws Exception {
+    try (Session far = fronted.far();
+        Session home = fronted.admin()) {
+      assertEquals("0", far.read(READ));
+      try (Gate _ = fronted.gate().holdLog()) {
+        home.read("UPDATE counter SET n = 1 WHERE id = 1 RETURNING n");
+        assertEquals("2", far.read("UPDATE counter SET n = 2 WHERE id = 1 RETURNING n"));
+      }
     }
   }
 

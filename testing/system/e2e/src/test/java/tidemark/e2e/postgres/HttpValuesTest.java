@@ -180,7 +180,7 @@ class HttpValuesTest {
     fronted.awaitLocal("SELECT count(*) FROM event");
     assertAnswer("200 ", insert);
     assertAnswer("200 ", insert);
-    fronted.cluster().fault("stall", "eu");
+    fronted.gate().holdLog();
     try {
       fronted.direct(
           "DELETE FROM event; ALTER TABLE event ALTER at TYPE timestamp, ALTER ats TYPE timestamp[]");

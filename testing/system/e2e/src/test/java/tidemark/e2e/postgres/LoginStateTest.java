@@ -243,7 +243,7 @@ class LoginStateTest {
     fronted.awaitLocal(count);
     greet("caller", "INSERT INTO public.call VALUES (gen_random_uuid())");
     // The site still has its proofs, and so would answer from what it has.
-    fronted.cluster().fault("stall", "eu");
+    fronted.gate().holdLog();
     try {
       for (String first : List.of("SHOW tidemark.token", "SELECT tidemark.use_token('')")) {
         int before = Integer.parseInt(fronted.direct(count));

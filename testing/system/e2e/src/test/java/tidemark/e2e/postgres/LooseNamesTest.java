@@ -193,7 +193,7 @@ class LooseNamesTest {
         RawClient direct = new RawClient(fronted.server().port(), "app")) {
       catchUp(far);
       List<String> before = far.run(sql);
-      fronted.cluster().fault("stall", "eu");
+      fronted.gate().holdLog();
       fronted.direct(change);
       handToken(far);
       assertNotEquals(before, direct.run(sql));
@@ -207,7 +207,7 @@ class LooseNamesTest {
   void aParseThatTimesOutAsItWaitsForTheLogIsNotAlsoConfirmed() throws Exception {
     try (RawClient far = far()) {
       catchUp(far);
-      fronted.cluster().fault("stall", "eu");
+      fronted.gate().holdLog();
       fronted.direct("UPDATE word SET w = w");
       handToken(far);
       far.run("SET statement_timeout = 1");

@@ -147,7 +147,7 @@ class OutcomesTest {
 
   @Test
   void aViewThatHasBegunToWriteUnknownToTheSiteMayHaveCommitted() throws Exception {
-    fronted.cluster().fault("stall", "eu");
+    fronted.gate().holdLog();
     fronted.direct("CREATE OR REPLACE VIEW page AS SELECT visit() AS n");
     assertEquals("08007", loseAfterItsCommit("BEGIN; SELECT n, random() FROM page; COMMIT"));
   }
@@ -363,7 +363,7 @@ class OutcomesTest {
     last(client, "SELECT random()");
     last(client, OTHER);
     client.exchange(parse("", sql), describe, FramedMessage.SYNC);
-    fronted.cluster().fault("stall", "eu");
+    fronted.gate().holdLog();
     fronted.direct("ALTER TABLE other ALTER n TYPE bigint");
     try (RawClient fresh = new RawClient(fronted.port(Fronted.FAR), "app")) {
       fresh.exchange(parse("", sql), describe, FramedMessage.SYNC);

@@ -97,7 +97,7 @@ class PassedTokensTest {
 
   /** From now on, only a token or a lower bound keeps the site from giving an old row. */
   private static void stallAndWrite() throws Exception {
-    fronted.cluster().fault("stall", "eu");
+    fronted.gate().holdLog();
     fronted.direct(WRITE);
   }
 
@@ -131,7 +131,7 @@ class PassedTokensTest {
           "the query to wait",
           () -> fronted.direct("SELECT count(*) FROM pg_locks WHERE NOT granted").equals("1"));
       // The site must have a token beyond the query's start, and no word of the commit.
-      fronted.cluster().fault("stall", "eu");
+      fronted.gate().holdLog();
       writer.jdbc().createStatement().execute("COMMIT");
     }
     requireCovers(Groups.answers(client).getLast());
@@ -139,13 +139,13 @@ class PassedTokensTest {
 
   @Test
   void aTokenThatIsShownAfterAChainedCommitCoversIt() throws Exception {
-    fronted.cluster().fault("stall", "eu");
+    fronted.gate().holdLog();
     requireCovers(ask(client, true, "BEGIN", WRITE, "COMMIT AND CHAIN", SHOW).getLast());
   }
 
   @Test
   void aTokenThatIsShownAfterAProcedureCoversItsCommit() throws Exception {
-    fronted.cluster().fault("stall", "eu");
+    fronted.gate().holdLog();
     requireCovers(ask(client, false, "CALL bump(false)", SHOW).getLast());
   }
 
@@ -166,7 +166,7 @@ class PassedTokensTest {
   @Test
   void anotherConnectionOfTheRoleSeesTheRowThatAnErrorToldOf() throws Exception {
     try (RawClient sibling = new RawClient(fronted.port(Fronted.FAR), "app")) {
-      fronted.cluster().fault("stall", "eu");
+      fronted.gate().holdLog();
       fronted.direct("INSERT INTO item VALUES (2, 7)");
       assertEquals("23505", last(client, "BEGIN; INSERT INTO item VALUES (2, 0)"));
       assertEquals("7", last(sibling, "SELECT n FROM item WHERE id = 2"));
@@ -178,7 +178,7 @@ class PassedTokensTest {
     try (RawClient sibling = new RawClient(fronted.port(Fronted.FAR), "app")) {
       last(client, "SELECT tidemark.use_token('1')");
       last(sibling, "SELECT tidemark.use_token('')");
-      fronted.cluster().fault("stall", "eu");
+      fronted.gate().holdLog();
       assertEquals(last(client, WRITE), last(sibling, READ));
     }
   }
@@ -189,7 +189,7 @@ class PassedTokensTest {
       String clearing, boolean isSimple) throws Exception {
     try (RawClient sibling = new RawClient(fronted.port(Fronted.FAR), "app")) {
       last(sibling, READ);
-      fronted.cluster().fault("stall", "eu");
+      fronted.gate().holdLog();
       // A block counts for every table.
       last(client, "DO 'BEGIN UPDATE item SET n = n + 1 WHERE id = 1; END'");
       assertEquals(fronted.direct(READ), ask(sibling, isSimple, clearing, READ).getLast());

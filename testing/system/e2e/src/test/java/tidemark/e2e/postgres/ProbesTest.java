@@ -223,7 +223,6 @@ class ProbesTest {
         () ->
             valuesIn(client.run(read)).equals("0")
                 && "node".equals(client.parameters.get("tidemark.source")));
-    fronted.closeReads();
   }
 
   /** They end with the other rows that it has committed. */

@@ -437,7 +437,7 @@ class SessionsTest {
         assertEquals("0", reader.read("SELECT count(*) FROM child"));
       }
       apart.read("SELECT tidemark.use_token('')");
-      fronted.cluster().fault("stall", "eu");
+      fronted.gate().holdLog();
       long token = writer.write("UPDATE item SET name = 'unheard' WHERE id = 1");
       assertEquals("0", apart.read("SHOW tidemark.token"));
       reader.read("SELECT count(*) FROM child");
@@ -732,8 +732,7 @@ class SessionsTest {
   @Test
   void readsGoToPostgresWhileTheLogIsStalled() throws Exception {
     try (Session session = fronted.far()) {
-      fronted.closeReads();
-      fronted.cluster().fault("stall", "eu");
+      fronted.gate().holdLog();
       session.write("UPDATE item SET name = 'stalled' WHERE id = 1");
       assertEquals("stalled", session.read(NAME));
     }

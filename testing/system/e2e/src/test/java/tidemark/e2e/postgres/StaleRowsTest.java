@@ -130,14 +130,13 @@ class StaleRowsTest extends ShopTest {
       visit.warm(roles.get(form), token, form.ofReads(), List.of(story.read));
       clients.put(form, visit.connect(roles.get(form)));
     }
-    shop.fronted.closeReads();
     String old = visit.atHome(story.read);
     visit.commitUnseen(story.change);
     for (Form form : roles.keySet()) {
       List<String> replies = form.ofReads().send(clients.get(form), List.of("BEGIN", story.read));
       assertEquals(old, valuesIn(replies), "the stale answer to " + story.read);
     }
-    shop.fronted.closeReads();
+    shop.fronted.awaitProof("eu");
     return clients;
   }
 

@@ -166,7 +166,7 @@ class StaleSavesBesideMigrationsTest extends ShopTest {
     try (Visit visit = shop.visit()) {
       visit.keepsLogHeld = true;
       visit.readStale(ROW, migration);
-      shop.fronted.readClock();
+      shop.fronted.awaitProof("eu");
       visit.atHome("ALTER TABLE cart_line ADD spare int");
       visit.gate.seal();
       visit.gate.releaseLog();

@@ -127,9 +127,7 @@ class StandbyWritersTest {
   @ValueSource(strings = {"ADD later int", "DROP obsolete"})
   void aLaterMigrationWasNotMissed(String change) throws Exception {
     readOnStandby(FIRST_ROW);
-    // A write's position ends what the read can have missed, and a migration counts from its seal.
-    assertEquals("", value("UPDATE elder SET n = 0"));
-    var _ = fronted.gate().seal();
+    fronted.closeReads();
     fronted.direct("ALTER TABLE mirrored " + change);
     catchUp();
     assertEquals(

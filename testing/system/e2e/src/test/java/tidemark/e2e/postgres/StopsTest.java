@@ -105,7 +105,7 @@ class StopsTest {
       Eventually.expect("the SQL port to open", StopsTest::isListening);
       fronted.awaitLocal("SELECT v FROM item WHERE id = 2");
 
-      fronted.cluster().fault("stall", "eu");
+      fronted.gate().holdLog();
       direct.read("UPDATE item SET v = 1 WHERE id = 2 RETURNING v");
       try (Session back = new Session(DriverManager.getConnection(both))) {
         assertEquals("1", back.read("SELECT v FROM item WHERE id = 2"));

@@ -135,7 +135,7 @@ class UpgradeTest {
   private static void moveWithoutToken(Fronted from, Fronted to) throws Exception {
     to.awaitLocal("SELECT v FROM item WHERE id = 0");
     try (Session before = from.far()) {
-      to.cluster().fault("stall", "eu");
+      to.gate().holdLog();
       before.write("UPDATE item SET v = 1 WHERE id = 0");
     }
     try (Session after = to.far()) {
