@@ -17,6 +17,15 @@ public sealed interface Note {
   /** No message of PostgreSQL's has this type. */
   char TYPE = '#';
 
+  /** A note that comes before replies which need a token. */
+  sealed interface Covering {
+    Coverage coverage();
+
+    default long token() {
+      return coverage().token();
+    }
+  }
+
   /** Asks whether PostgreSQL takes a login. */
   record Check(PostgresLogin login) implements Note {}
 
@@ -219,7 +228,7 @@ public sealed interface Note {
   /**
    * Comes before each ReadyForQuery outside a transaction.
    *
-   * @param token 0 if nothing has run
+   * @param coverage its token is 0 if nothing has run
    * @param isPinned whether the session has something that only its connection can hold
    * @param hasTemporaries whether that includes objects which can hide others
    * @param hasTemporarySchema which outlasts those
@@ -227,7 +236,7 @@ public sealed interface Note {
    * @param session for its next {@link Open}, as is {@code hidden}
    */
   record Settled(
-      long token,
+      Coverage coverage,
       Doings doings,
       boolean isPinned,
       boolean hasTemporaries,
@@ -235,7 +244,7 @@ public sealed interface Note {
       @Nullable Map<String, String> settings,
       long session,
       Hidden hidden)
-      implements Note {}
+      implements Note, Covering {}
 
   /** Asks for a {@link SoFar} at the end of this group. */
   record AskSoFar() implements Note {}
@@ -250,14 +259,14 @@ public sealed interface Note {
   record SoFar(long token, Doings doings, boolean mayHaveCursors) implements Note {}
 
   /** Comes before a notification or a commit that no {@link Settled} has covered. */
-  record Covered(long token) implements Note {}
+  record Covered(Coverage coverage) implements Note, Covering {}
 
   /**
    * Comes before an error in a transaction that may have written.
    *
    * @param collisions with the rows that the error may tell of
    */
-  record Failed(long token, Collisions collisions) implements Note {}
+  record Failed(Coverage coverage, Collisions collisions) implements Note, Covering {}
 
   /**
    * Comes before rows or an error, and covers all that they may show.
@@ -265,7 +274,7 @@ public sealed interface Note {
    * @param floorTs their snapshot has every commit up to this; 0 if that is not known
    * @param collisions what the role's other sessions have to see as well
    */
-  record Seen(long token, long floorTs, Collisions collisions) implements Note {}
+  record Seen(Coverage coverage, long floorTs, Collisions collisions) implements Note, Covering {}
 
   /**
    * The site takes the next statement to only read, by a catalog that may be behind. So home lets
@@ -454,7 +463,7 @@ public sealed interface Note {
       case Replay replay -> out.int8('r').string(replay.sql).int8(replay.status);
       case Foresee foresee -> out.int8('e').bool(foresee.copies).bool(foresee.setsStaleness);
       case Settled settled -> {
-        settled.doings.writeTo(out.int8('s').varLong(settled.token));
+        settled.doings.writeTo(settled.coverage.writeTo(out.int8('s')));
         out.bool(settled.isPinned).bool(settled.hasTemporaries).bool(settled.hasTemporarySchema);
         out.bool(settled.settings != null);
         if (settled.settings != null) {
@@ -467,10 +476,10 @@ public sealed interface Note {
         soFar.doings.writeTo(out.int8('y').varLong(soFar.token));
         out.bool(soFar.mayHaveCursors);
       }
-      case Covered covered -> out.int8('v').varLong(covered.token);
-      case Failed failed -> failed.collisions.writeTo(out.int8('F').varLong(failed.token));
+      case Covered covered -> covered.coverage.writeTo(out.int8('v'));
+      case Failed failed -> failed.collisions.writeTo(failed.coverage.writeTo(out.int8('F')));
       case Seen seen ->
-          seen.collisions.writeTo(out.int8('V').varLong(seen.token).varLong(seen.floorTs));
+          seen.collisions.writeTo(seen.coverage.writeTo(out.int8('V')).varLong(seen.floorTs));
       case Presume presume -> out.int8('P').string(presume.sql).bool(presume.opensTransaction);
       case Prove _ -> out.int8('?');
       case Guard guard -> out.int8('g').string(guard.sql).varLong(guard.token);
@@ -549,7 +558,7 @@ public sealed interface Note {
       case 'e' -> new Foresee(in.bool(), in.bool());
       case 's' ->
           new Settled(
-              in.varLong(),
+              Coverage.readFrom(in),
               Doings.readFrom(in),
               in.bool(),
               in.bool(),
@@ -559,9 +568,9 @@ public sealed interface Note {
               Hidden.readFrom(in));
       case 'Y' -> new AskSoFar();
       case 'y' -> new SoFar(in.varLong(), Doings.readFrom(in), in.bool());
-      case 'v' -> new Covered(in.varLong());
-      case 'F' -> new Failed(in.varLong(), Collisions.readFrom(in));
-      case 'V' -> new Seen(in.varLong(), in.varLong(), Collisions.readFrom(in));
+      case 'v' -> new Covered(Coverage.readFrom(in));
+      case 'F' -> new Failed(Coverage.readFrom(in), Collisions.readFrom(in));
+      case 'V' -> new Seen(Coverage.readFrom(in), in.varLong(), Collisions.readFrom(in));
       case 'P' -> new Presume(in.string(), in.bool());
       case '?' -> new Prove();
       case 'g' -> new Guard(in.string(), in.varLong());

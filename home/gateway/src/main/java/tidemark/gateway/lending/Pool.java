@@ -120,6 +120,9 @@ public final class Pool {
   /** Whether some role may lack the right to call it, which hurrying a statement takes. */
   public boolean guardsSetConfig;
 
+  /** Whether some role of the mirrored database may not ask for its transaction's id. */
+  public boolean hidesXids;
+
   public Pool(
       GatewayThread scheduler,
       Dialler dialler,

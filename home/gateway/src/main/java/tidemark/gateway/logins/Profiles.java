@@ -43,6 +43,7 @@ public final class Profiles {
   private static final String FIRST_WITH_TRIGGERS = "17";
   private static final String SERVER = "tidemark.server";
   private static final String CAN_CHECK_CLIENT = "tidemark.can_check_client";
+  private static final String HIDES_XIDS = "tidemark.hides_xids";
   private static final String GUARDS_SET_CONFIG = "tidemark.guards_set_config";
 
   /**
@@ -100,6 +101,8 @@ public final class Profiles {
           NULL
         UNION ALL SELECT '%15$s', 'yes', NULL, NULL WHERE NOT pg_catalog.has_function_privilege('public',
           'pg_catalog.set_config(pg_catalog.text, pg_catalog.text, pg_catalog.bool)', 'EXECUTE')
+        UNION ALL SELECT '%19$s', 'yes', NULL, NULL WHERE NOT pg_catalog.has_function_privilege('public',
+          'pg_catalog.pg_current_xact_id_if_assigned()', 'EXECUTE')
         UNION ALL SELECT '%17$s', CASE WHEN NOT pg_catalog.has_language_privilege('public', extname, 'USAGE')
             THEN (SELECT pg_catalog.string_agg(id::pg_catalog.text, ' ' ORDER BY id)
               FROM (%%s SELECT %14$s::pg_catalog.oid) AS owners (id)
@@ -132,7 +135,8 @@ public final class Profiles {
               GUARDS_SET_CONFIG,
               SessionSql.idOfRole("SESSION_USER"),
               Residue.LACK_PLPGSQL,
-              Residue.HIDES_CATALOG);
+              Residue.HIDES_CATALOG,
+              HIDES_XIDS);
 
   /** A part of that query, which is left out for a role that may not read this catalog. */
   private static final String OWNERS =
@@ -367,6 +371,8 @@ public final class Profiles {
     boolean canCheckClient = settings.remove(CAN_CHECK_CLIENT) != null;
     boolean isGuarded = settings.remove(GUARDS_SET_CONFIG) != null;
     pool.guardsSetConfig = pool.isMirrored(connection.login) ? isGuarded : pool.guardsSetConfig;
+    boolean hidesXids = settings.remove(HIDES_XIDS) != null;
+    pool.hidesXids = pool.isMirrored(connection.login) ? hidesXids : pool.hidesXids;
     if (hasLoginTriggers) {
       settings.put(Profile.HAS_LOGIN_TRIGGERS, "on");
     }

@@ -20,7 +20,6 @@ import tidemark.gateway.session.SessionState;
 import tidemark.gateway.verdict.InterimProof;
 import tidemark.gateway.verdict.Review;
 import tidemark.passthrough.wire.Awaited;
-import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 
@@ -128,6 +127,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private final Hurry hurry;
   final Proving proving;
   final Probe probe;
+  final CommitId commitId;
   private final CommitPath commitPath;
   Transaction transaction;
   Group group = new Group();
@@ -168,6 +168,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     transaction = new Transaction(pool, connection, state);
     proving = new Proving(pool, connection, this, clearances);
     probe = new Probe(pool, connection, site, this);
+    commitId = new CommitId(pool, connection, this);
     commitPath = new CommitPath(connection, this);
     connection.handOver(this);
   }
@@ -380,6 +381,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     }
     if (script == null || !commitPath.mustHold(script)) {
       probe.drop();
+      if (Script.onlyCommits(request)) {
+        commitId.askBeforeLastQuery();
+      }
       endGroup(request);
     } else {
       group.end();
@@ -429,6 +433,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       return false;
     }
     if (message.type() == 'S') {
+      if (!course.isInBlock()) {
+        commitId.askBeforeCommit();
+      }
       endGroup(message);
       return true;
     }
@@ -473,6 +480,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     if (Group.isOurs(FramedMessage.string(execute.body()))) {
       send(execute, Sent.CLIENTS);
       return;
+    }
+    if (verb == Verb.COMMIT) {
+      commitId.askBeforeCommit();
     }
     // The end of a COPY's data is flushed, though the client has not asked for that.
     boolean holdsTag = verb == Verb.COPY || probe.willProbe(verb.mayChangeRows());
@@ -781,6 +791,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   private void pass(FramedMessage message, Sent sent) {
+    commitId.onReply(message);
     if (message.type() == 'N' && Restoration.mayTellOfDroppedSetting(message)) {
       transaction.transcript().code.add(Code.of(Effect.CHANGES_SETTINGS));
     }
@@ -918,10 +929,12 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   private void settle() {
+    int xid = commitId.take();
     if (transaction.progress != Transaction.Progress.RUNNING) {
-      onSettled(state.settled(0, Doings.NOTHING, null), false);
+      onSettled(state.settled(0), false);
       return;
     }
+    transaction.transcript().xid = xid;
     errands.begin(Errands.Kind.VERDICT);
     Reply<Review.Finding> reply =
         Reply.of(

@@ -187,6 +187,11 @@ final class HeldQuery {
     Script.Piece next = pieces.peek();
     exchange.group.rollsBackFailure = isBlockOurs;
     if (next == null) {
+      if (isBlockOurs) {
+        exchange.commitId.askBeforeLastQuery();
+      } else if (!exchange.course.isInBlock()) {
+        exchange.commitId.askBeforeCommit();
+      }
       finish(isBlockOurs ? FramedMessage.query("COMMIT") : FramedMessage.SYNC);
       return;
     }
@@ -284,6 +289,9 @@ final class HeldQuery {
         .filter(it -> it.verb().endsTransaction())
         .forEach(_ -> probe.onTransactionEnd());
     if (isLast && !piece.mayWrite()) {
+      if (piece.onlyCommits()) {
+        exchange.commitId.askBeforeLastQuery();
+      }
       finish(FramedMessage.query(sql));
       return;
     }

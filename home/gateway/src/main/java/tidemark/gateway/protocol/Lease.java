@@ -28,7 +28,7 @@ import tidemark.gateway.session.SessionSql;
 import tidemark.gateway.session.SessionState;
 import tidemark.passthrough.tunnel.Stream;
 import tidemark.passthrough.wire.Collisions;
-import tidemark.passthrough.wire.Doings;
+import tidemark.passthrough.wire.Coverage;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.Splitter;
@@ -650,9 +650,9 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
     for (int i = 1; i < read.length(); i++) {
       input.next();
     }
-    tell(new Note.Seen(token, 0, Collisions.NONE).message());
+    tell(new Note.Seen(Coverage.of(token), 0, Collisions.NONE).message());
     answer.subList(0, answer.size() - 1).forEach(this::tell);
-    tell(state().settled(token, Doings.NOTHING, null).message());
+    tell(state().settled(token).message());
     tell(answer.getLast());
     tell(FramedMessage.of('Z', out -> out.int8('I')));
     pool.seals.askFor(site);

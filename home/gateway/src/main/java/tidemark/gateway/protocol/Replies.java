@@ -4,7 +4,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
@@ -17,6 +17,7 @@ import tidemark.gateway.session.SessionSql;
 import tidemark.gateway.verdict.CollisionFinder;
 import tidemark.passthrough.tunnel.Stream;
 import tidemark.passthrough.wire.Collisions;
+import tidemark.passthrough.wire.Coverage;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 
@@ -37,7 +38,7 @@ final class Replies {
   private static final class Part {
     final ByteWriter bytes = new ByteWriter();
     final String server;
-    final LongFunction<Note> noteOf;
+    final Function<Coverage, Note> noteOf;
     @Nullable Note token;
     boolean awaitsStandbys;
 
@@ -47,7 +48,7 @@ final class Replies {
     /** Whether home's own connections have failed to give it a token. */
     boolean isStranded;
 
-    Part(String server, LongFunction<Note> noteOf) {
+    Part(String server, Function<Coverage, Note> noteOf) {
       this.server = server;
       this.noteOf = noteOf;
     }
@@ -125,7 +126,7 @@ final class Replies {
       followsToken = true;
       held.stream()
           .filter(part -> part.token == null && !part.isNotification)
-          .forEach(part -> part.token = part.noteOf.apply(settled.token()));
+          .forEach(part -> part.token = part.noteOf.apply(settled.coverage()));
       if (source != null && pool.dialler.hasStandbys() && settled.doings().mayHaveWritten()) {
         Part confirmation = hold(_ -> settled);
         confirmation.token = settled;
@@ -139,9 +140,9 @@ final class Replies {
     writtenBytes += bytes.length;
   }
 
-  private Note covered(long token) {
+  private Note covered(Coverage coverage) {
     pool.timeline.hurry(site);
-    return new Note.Covered(token);
+    return new Note.Covered(coverage);
   }
 
   /** An error can tell of a row, as a duplicate key does. One about room tells of nothing. */
@@ -164,10 +165,10 @@ final class Replies {
             : null;
     Part part =
         hold(
-            token -> {
-              pool.timeline.hurryTo(site, token);
+            coverage -> {
+              pool.timeline.hurryTo(site, coverage.token());
               return new Note.Failed(
-                  token, finder == null ? Collisions.in(null) : finder.ofError());
+                  coverage, finder == null ? Collisions.in(null) : finder.ofError());
             });
     if (finder == null) {
       askForPosition(part);
@@ -193,22 +194,22 @@ final class Replies {
       long floorTs = current == null ? 0 : current.transaction.floorTs();
       CollisionFinder collisionFinder =
           current == null ? null : current.transaction.collisionFinder();
-      gathering = hold(token -> seen(token, floorTs, collisionFinder));
+      gathering = hold(coverage -> seen(coverage, floorTs, collisionFinder));
     }
   }
 
-  private Note seen(long token, long floorTs, @Nullable CollisionFinder collisionFinder) {
+  private Note seen(Coverage coverage, long floorTs, @Nullable CollisionFinder collisionFinder) {
     Collisions collisions =
         collisionFinder == null ? Collisions.NONE : collisionFinder.collisions();
     if (collisions.arePossible()) {
-      pool.timeline.hurryTo(site, token);
+      pool.timeline.hurryTo(site, coverage.token());
     } else {
       pool.seals.askFor(site);
     }
-    return new Note.Seen(token, floorTs, collisions);
+    return new Note.Seen(coverage, floorTs, collisions);
   }
 
-  private Part hold(LongFunction<Note> noteOf) {
+  private Part hold(Function<Coverage, Note> noteOf) {
     held.add(new Part(Objects.requireNonNull(source).residue().server, noteOf));
     return held.getLast();
   }
@@ -298,7 +299,7 @@ final class Replies {
           part.server,
           position,
           token -> {
-            part.token = part.token == null ? part.noteOf.apply(token) : part.token;
+            part.token = part.token == null ? part.noteOf.apply(Coverage.of(token)) : part.token;
             flush();
           });
     }

@@ -8,6 +8,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.gateway.effects.Code;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.syntax.Lexer;
 
 /** The statements of a text, and the pieces into which it is cut for its commits to be held. */
@@ -16,6 +17,9 @@ final class Script {
 
   /** A prepared statement's verb is read from so many characters. */
   private static final int MAX_LEADING_CHARS = 16 << 10;
+
+  /** This leaves room for the comment that a framework may add. */
+  private static final int MAX_COMMIT_BYTES = 512;
 
   private static final Pattern PLAIN_BOUNDARY =
       Pattern.compile(
@@ -42,6 +46,10 @@ final class Script {
   record Piece(int start, int end, List<Statement> statements) {
     Verb first() {
       return statements.getFirst().verb;
+    }
+
+    boolean onlyCommits() {
+      return statements.size() == 1 && first() == Verb.COMMIT;
     }
 
     boolean has(Verb verb) {
@@ -103,6 +111,17 @@ final class Script {
     }
     script.endStatement();
     return script;
+  }
+
+  /** Whether a request is a short Query with nothing but a commit. */
+  static boolean onlyCommits(FramedMessage request) {
+    Script script =
+        request.type() == 'Q' && request.isLast() && request.bytes().length <= MAX_COMMIT_BYTES
+            ? of(FramedMessage.string(request.body()))
+            : null;
+    return script != null
+        && script.statements.size() == 1
+        && script.statements.getFirst().verb == Verb.COMMIT;
   }
 
   /** For the one statement of a Parse. */

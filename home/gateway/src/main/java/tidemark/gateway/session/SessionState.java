@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.gateway.effects.Code;
 import tidemark.gateway.effects.Consequences;
 import tidemark.gateway.effects.Effect;
+import tidemark.passthrough.wire.Coverage;
 import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.Hidden;
 import tidemark.passthrough.wire.Note;
@@ -160,11 +161,16 @@ public final class SessionState {
     settings = Map.copyOf(own);
   }
 
+  /** For a group that has changed nothing. */
+  public Note.Settled settled(long token) {
+    return settled(Coverage.of(token), Doings.NOTHING, null);
+  }
+
   public Note.Settled settled(
-      long token, Doings doings, @Nullable Map<String, String> newSettings) {
+      Coverage coverage, Doings doings, @Nullable Map<String, String> newSettings) {
     Map<String, String> told = newSettings == null && isArriving ? settings : newSettings;
     isArriving = false;
     return new Note.Settled(
-        token, doings, isPinned(), hasTemporaries, hasTemporarySchema, told, session, hidden);
+        coverage, doings, isPinned(), hasTemporaries, hasTemporarySchema, told, session, hidden);
   }
 }

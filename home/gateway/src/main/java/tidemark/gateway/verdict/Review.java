@@ -26,6 +26,7 @@ import tidemark.gateway.session.Residue;
 import tidemark.gateway.session.Restoration;
 import tidemark.gateway.session.SessionSql;
 import tidemark.gateway.session.SessionState;
+import tidemark.passthrough.wire.Coverage;
 import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.Profile;
@@ -367,7 +368,9 @@ public final class Review {
         !pool.isMirrored(connection.login)
             && !state.isPinnedByDoubt()
             && (residue.isPrivate || pool.external.has(connection.login));
-    Finding finding = new Finding(state.settled(token, doings, newSettings), consequences);
+    Finding finding =
+        new Finding(
+            state.settled(new Coverage(token, transcript.xid), doings, newSettings), consequences);
     if ((ranOldPlans || (residue.hasOwnPlans() && consequences.has(Effect.RUNS_ROUTINES)))
         && !doings.mayHaveWritten()
         && !state.hasPrepared) {

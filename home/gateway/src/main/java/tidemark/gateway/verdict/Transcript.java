@@ -15,6 +15,7 @@ import tidemark.gateway.effects.Statement;
 import tidemark.gateway.effects.Statements;
 import tidemark.gateway.lending.Pool;
 import tidemark.gateway.session.SessionState;
+import tidemark.passthrough.wire.Coverage;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Hidden;
 
@@ -33,6 +34,9 @@ public final class Transcript {
 
   /** Whether it has used a statement that the connection shares among sessions. */
   public boolean hasShared;
+
+  /** As in {@link Coverage}, once it has ended. */
+  public int xid;
 
   /** The sum of the counts that its inserts have given. */
   long insertedRows;

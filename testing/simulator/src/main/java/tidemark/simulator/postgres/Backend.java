@@ -319,8 +319,10 @@ public final class Backend implements Server.Worker {
     } else {
       Session.Outcome outcome = session.run(sql);
       tell(outcome, describes);
-      server.processors.work(
-          Query.of(sql) == null ? STATEMENT_NANOS : postgres.shape.queryNanos(), pause());
+      if (!sql.endsWith(Session.XID)) {
+        server.processors.work(
+            Query.of(sql) == null ? STATEMENT_NANOS : postgres.shape.queryNanos(), pause());
+      }
     }
   }
 

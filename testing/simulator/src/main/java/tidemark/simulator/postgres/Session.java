@@ -30,6 +30,9 @@ final class Session {
           "SELECT (?:pg_catalog\\.)?set_config\\(E?'([^']*)', (?:E?'([^']*)'|NULL), (\\w+)\\)");
   private static final Pattern NAMES = Pattern.compile("unnest\\(ARRAY\\[([^]]*)]");
 
+  /** The model numbers a transaction as it commits, so that has to follow in the same instant. */
+  static final String XID = "pg_current_xact_id_if_assigned()";
+
   /** How a new connection starts, by the names in lower case. */
   static final SortedMap<String, String> PROFILE =
       new TreeMap<>(
@@ -245,6 +248,8 @@ final class Session {
       rows.add(Answer.row(hex("tidemark.server"), hex(server.run()), null, null));
     } else if (sql.contains("pg_current_wal_insert_lsn()")) {
       rows.add(Answer.row(server.printedPosition()));
+    } else if (sql.endsWith(XID)) {
+      rows.add(Answer.row(hasWritten() ? Long.toString(server.begin().xid) : null));
     } else if (sql.contains("pg_publication")) {
       server.postgres.publications.stream()
           .filter(name -> !sql.contains("'" + name + "'"))

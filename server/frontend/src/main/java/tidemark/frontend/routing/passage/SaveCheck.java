@@ -17,6 +17,7 @@ import tidemark.frontend.routing.session.RoutedSession;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
 import tidemark.passthrough.wire.Collisions;
+import tidemark.passthrough.wire.Coverage;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.StaleRows;
@@ -208,7 +209,7 @@ final class SaveCheck {
     while (!kept.isEmpty() && "CsV".indexOf(kept.removeLast().type()) < 0) {
       // These came after the tag, and told of a transaction that goes on.
     }
-    kept.add(new Note.Seen(writes.positionToken(), 0, Collisions.NONE).message());
+    kept.add(new Note.Seen(Coverage.of(writes.positionToken()), 0, Collisions.NONE).message());
     kept.add(new FramedMessage('E', error, true, true));
     kept.add(FramedMessage.of('Z', out -> out.int8('E')));
   }
