@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +45,12 @@ final class Pulse {
   /** One that waited for a dead standby for ever would keep its server process, too. */
   private static final int HEARTBEAT_SECONDS = 2;
 
+  private static final String MOMENT =
+      """
+      SELECT pg_current_snapshot()::text, (extract(epoch FROM clock_timestamp()) * 1e6)::int8,
+        extract(epoch FROM pg_conf_load_time())::text
+      """;
+
   private static final String HEARTBEAT =
       """
       BEGIN;
@@ -53,12 +58,27 @@ final class Pulse {
         pg_current_xact_id()::text::int8, pg_current_snapshot()::text
       WHERE NOT %s;
       SET LOCAL client_min_messages = warning;
-      COMMIT; %s
+      COMMIT;
+      %s
       """
-          .formatted(StreamedCommit.HEARTBEAT, Requirements.WRITES_WOULD_WAIT, Tripwires.QUERY);
+          .formatted(StreamedCommit.HEARTBEAT, Requirements.WRITES_WOULD_WAIT, MOMENT);
 
-  /** Its beat is null if a synchronous standby did not confirm it. */
-  record Reply(@Nullable Beat beat, Tripwires.Glance glance) {}
+  /**
+   * Its beat is null if a synchronous standby did not confirm it. A reload of the settings is the
+   * one change that the WAL does not have.
+   */
+  record Reply(@Nullable Beat beat, Moment moment, boolean hasReloaded) {}
+
+  /** What PostgreSQL showed, and its time since 1970 just afterwards. */
+  record Moment(Snapshot snapshot, long micros) {
+    static Moment read(Link link) throws SQLException {
+      return link.one(MOMENT, Moment::of);
+    }
+
+    private static Moment of(ResultSet row) throws SQLException {
+      return new Moment(Snapshot.parse(row.getString(1)), row.getLong(2));
+    }
+  }
 
   private static final class Sent {
     final long mark;
@@ -74,12 +94,14 @@ final class Pulse {
   }
 
   private final ChangeStream stream;
-  private final PulsePace pace = new PulsePace();
+
+  /** The lane whose connection has the wires. */
+  private final CompletableFuture<Lane> wired = new CompletableFuture<>();
 
   /** The lanes wait for these, since no heartbeat is of use until the catalog has been read. */
   private final CompletableFuture<Demands> start = new CompletableFuture<>();
 
-  /** Guards the next two. It is fair, so that no lane's wires go unread for long. */
+  /** Guards the next two. It is fair, so that no lane stays idle for long. */
   private final Lock turn = new ReentrantLock(true);
 
   private long mark = new SecureRandom().nextLong();
@@ -119,6 +141,7 @@ final class Pulse {
   private void runLane(Link link, Tripwires tripwires) {
     try {
       Lane lane = new Lane(link.openSibling(), tripwires);
+      wired.complete(lane);
       onConnected();
       Demands demands = start.join();
       while (true) {
@@ -143,17 +166,21 @@ final class Pulse {
   }
 
   /**
-   * The glance of the next heartbeat, which stays to be polled. Null if none is on its way, or
+   * The moment after the next heartbeat, which stays to be polled. Null if none is on its way, or
    * comes in time, or if it has been given before.
    */
-  synchronized Tripwires.@Nullable Glance peek(long nanos)
-      throws SQLException, InterruptedException {
+  synchronized @Nullable Moment peek(long nanos) throws SQLException, InterruptedException {
     Sent next = untaken.peek();
     if (next == null || next.wasPeeked || !await(() -> next.reply != null, nanos)) {
       return null;
     }
     next.wasPeeked = true;
-    return Objects.requireNonNull(next.reply).glance;
+    return Objects.requireNonNull(next.reply).moment;
+  }
+
+  /** It goes between two heartbeats of one lane. Call it only after one has been polled. */
+  Tripwires.Glance glance() throws SQLException {
+    return wired.join().glance();
   }
 
   private synchronized boolean await(BooleanSupplier condition, long nanos)
@@ -175,7 +202,6 @@ final class Pulse {
     turn.lockInterruptibly();
     try {
       demands.await(sentNanos + awaitRoom(link) - System.nanoTime());
-      LockSupport.parkNanos(sentNanos + pace.leastPeriodNanos() - System.nanoTime());
       Sent sent = new Sent(++mark, demands.take());
       sentNanos = sent.nanos;
       synchronized (this) {
@@ -202,7 +228,7 @@ final class Pulse {
   }
 
   private synchronized void onReply(Sent sent, int xid, Reply reply) {
-    Snapshot snapshot = reply.glance.snapshot();
+    Snapshot snapshot = reply.moment.snapshot();
     isServerQuiet = lastSnapshot != null && snapshot.addsOnly(xid, lastSnapshot);
     lastSnapshot = snapshot;
     sent.reply = reply;
@@ -219,6 +245,11 @@ final class Pulse {
     private final Tripwires.Wires wires;
     private final PreparedStatement statement;
 
+    /** It is fair, or heartbeats could keep a glance waiting. */
+    private final Lock inUse = new ReentrantLock(true);
+
+    private String loadTime = "";
+
     Lane(Link link, Tripwires tripwires) throws SQLException {
       this.link = link;
       wires = tripwires.new Wires(link);
@@ -226,13 +257,30 @@ final class Pulse {
       statement.setQueryTimeout(HEARTBEAT_SECONDS);
     }
 
+    Tripwires.Glance glance() throws SQLException {
+      inUse.lock();
+      try {
+        return wires.glance();
+      } finally {
+        inUse.unlock();
+      }
+    }
+
+    void beat(Sent sent) throws SQLException {
+      inUse.lock();
+      try {
+        commit(sent);
+      } finally {
+        inUse.unlock();
+      }
+    }
+
     /**
      * A commit whose wait for a standby is cancelled succeeds, with only a warning. Warnings are
      * let through for the commit alone, since others, as of wraparound, say nothing of it.
      */
-    private void beat(Sent sent) throws SQLException {
+    private void commit(Sent sent) throws SQLException {
       statement.setLong(1, sent.mark);
-      wires.bind(statement, 2);
       statement.execute();
       boolean isConfirmed = statement.getWarnings() == null;
       statement.getMoreResults();
@@ -247,8 +295,11 @@ final class Pulse {
       statement.getMoreResults();
       statement.getMoreResults();
       Beat beat = new Beat(new Heartbeat(xid, sent.mark), position, sent.taken, sent.nanos);
-      onReply(sent, xid, new Reply(isConfirmed ? beat : null, wires.read(statement)));
-      pace.onGlance(wires.tookNanos());
+      ResultSet after = statement.getResultSet();
+      after.next();
+      boolean hasReloaded = !after.getString(3).equals(loadTime);
+      loadTime = after.getString(3);
+      onReply(sent, xid, new Reply(isConfirmed ? beat : null, Moment.of(after), hasReloaded));
     }
   }
 }

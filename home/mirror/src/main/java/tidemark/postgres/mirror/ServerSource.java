@@ -1,6 +1,7 @@
 package tidemark.postgres.mirror;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
@@ -43,6 +44,13 @@ final class ServerSource implements Feed.Stream {
   /** The slot's, from before the stream was opened or when they were last checked. */
   private List<Long> grounds;
 
+  /** The transactions that have changed the catalog, and that no glance has shown yet. */
+  private final List<Integer> unglanced = new ArrayList<>();
+
+  /** One that no look has used yet. */
+  private Pulse.@Nullable Moment moment;
+
+  private boolean hasReloaded;
   private long beatNanos;
   private long watchedNanos;
   private long latestCommitMicros;
@@ -81,7 +89,8 @@ final class ServerSource implements Feed.Stream {
       return null;
     }
     beatNanos = System.nanoTime();
-    tripwires.take(reply.glance());
+    moment = reply.moment();
+    hasReloaded |= reply.hasReloaded();
     return reply.beat();
   }
 
@@ -93,6 +102,7 @@ final class ServerSource implements Feed.Stream {
       return null;
     }
     latestCommitMicros = Math.max(latestCommitMicros, commit.anchor().micros());
+    unglanced.addAll(commit.catalogWriters());
     return Rollbacks.without(link, commit);
   }
 
@@ -100,10 +110,7 @@ final class ServerSource implements Feed.Stream {
   public void pause(int millis) throws SQLException, InterruptedException {
     Thread.sleep(millis);
     // A heartbeat that is on its way spares the next look a round trip of its own.
-    Tripwires.Glance glance = pulse.peek(POLL_NANOS);
-    if (glance != null) {
-      tripwires.take(glance);
-    }
+    moment = unglanced.isEmpty() ? pulse.peek(POLL_NANOS) : null;
     watch();
   }
 
@@ -131,6 +138,16 @@ final class ServerSource implements Feed.Stream {
 
   @Override
   public Fingerprint.Sighting look(Fingerprint known) throws SQLException {
+    if (hasReloaded || !unglanced.isEmpty()) {
+      Tripwires.Glance glance = pulse.glance();
+      tripwires.take(glance);
+      unglanced.removeIf(glance.snapshot()::sees);
+      hasReloaded = false;
+    } else {
+      Pulse.Moment latest = moment != null ? moment : Pulse.Moment.read(link);
+      tripwires.takeUnchanged(latest.snapshot(), latest.micros());
+    }
+    moment = null;
     Fingerprint.Sighting sighting = tripwires.look(known);
     // The end of a lock does not move the fingerprint.
     return catalog.isRetryDue() ? new Fingerprint.Sighting(sighting.snapshot(), "") : sighting;

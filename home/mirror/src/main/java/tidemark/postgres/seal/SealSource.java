@@ -36,7 +36,10 @@ public interface SealSource {
   /** Waits, and then fails as {@link #poll} would. */
   void pause(int millis) throws SQLException, InterruptedException;
 
-  /** The first after {@link #nextBeat} may date from just after that heartbeat. */
+  /**
+   * The hash has every change of the catalog that {@link #poll} has told of and the snapshot shows.
+   * The first snapshot after {@link #nextBeat} may date from just after that heartbeat.
+   */
   Fingerprint.Sighting look(Fingerprint known) throws SQLException;
 
   /** Lets the server forget every commit before this one. Any thread may call it. */

@@ -3,6 +3,7 @@ package tidemark.postgres.seal;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import tidemark.core.Scheduler;
@@ -13,15 +14,16 @@ import tidemark.postgres.stream.Anchor;
 import tidemark.postgres.stream.StreamedCommit;
 
 /**
- * Closes timestamps. The stream alone cannot: it is silent about schema changes, it delivers
- * commits that no query can see yet, and an idle one looks just like one from a deposed primary. So
- * a seal:
+ * Closes timestamps. The stream alone cannot: it does not say how the schema has changed, it
+ * delivers commits that no query can see yet, and an idle one looks just like one from a deposed
+ * primary. So a seal:
  *
  * <ol>
  *   <li>commits a heartbeat, which lies in the WAL after every write confirmed before it;
  *   <li>takes in the stream up to that heartbeat;
  *   <li>waits until PostgreSQL shows each of those commits to its own readers;
- *   <li>sees that the catalog is then as it was before the heartbeat, or else starts again;
+ *   <li>sees that the catalog is as it was last read, which it is unless one of those commits has
+ *       changed it, or else reads it and starts again;
  *   <li>gives the store all of it as one batch, which closes the heartbeat's position.
  * </ol>
  *
@@ -65,6 +67,9 @@ public final class Sealer {
 
   /** The streamed transactions that no snapshot has shown yet. */
   private final List<Integer> unseen = new ArrayList<>();
+
+  /** The last look. */
+  private Fingerprint.Sighting sighting = new Fingerprint.Sighting(new Snapshot(0, Set.of()), "");
 
   private int commits;
   private LateBeats lateBeats = LateBeats.DISCARDED;
@@ -128,10 +133,10 @@ public final class Sealer {
     long firstNanos = source.nanos();
     for (int attempt = 1; ; attempt++) {
       // Mostly this one look is enough.
-      Fingerprint.Sighting sighting = look();
-      StreamedCommit last = takeInUpTo(beat.heartbeat(), sighting);
-      sighting = awaitVisible(sighting);
-      boolean hasChanged = !sighting.hash().equals(target.fingerprint().hash());
+      look();
+      StreamedCommit last = takeInUpTo(beat.heartbeat());
+      awaitVisible();
+      boolean hasChanged = !isCatalogKnown();
       boolean isLate = isLate(beat);
       if (isLate && !hasChanged) {
         lateBeats = maybeSealLate(last, beat) ? LateBeats.SEALED : LateBeats.DISCARDED;
@@ -185,11 +190,15 @@ public final class Sealer {
     };
   }
 
-  private Fingerprint.Sighting look() throws SQLException {
+  private void look() throws SQLException {
     long startNanos = source.nanos();
-    Fingerprint.Sighting sighting = source.look(target.fingerprint());
+    sighting = source.look(target.fingerprint());
+    unseen.removeIf(sighting.snapshot()::sees);
     charge(startNanos);
-    return sighting;
+  }
+
+  private boolean isCatalogKnown() {
+    return sighting.hash().equals(target.fingerprint().hash());
   }
 
   private void charge(long startNanos) {
@@ -197,25 +206,33 @@ public final class Sealer {
     restedNanos = startNanos + owedNanos + 2 * (source.nanos() - startNanos);
   }
 
-  private StreamedCommit takeInUpTo(SealSource.Heartbeat heartbeat, Fingerprint.Sighting sighting)
+  private StreamedCommit takeInUpTo(SealSource.Heartbeat heartbeat)
       throws SQLException, InterruptedException {
-    Snapshot snapshot = sighting.snapshot();
-    boolean isCatalogKnown = sighting.hash().equals(target.fingerprint().hash());
+    boolean isLookDue = false;
     while (true) {
       StreamedCommit commit = source.poll();
       if (commit == null) {
         continue;
       }
       streamedPosition = commit.endPosition();
-      if (!snapshot.sees(commit.xid())) {
+      if (!sighting.snapshot().sees(commit.xid())) {
         unseen.add(commit.xid());
       }
+      // Only a look that follows the stream's word of them takes these into account.
+      unseen.addAll(commit.catalogWriters());
+      isLookDue |= commit.followsCatalogChange();
       if (heartbeat.is(commit)) {
         return commit;
       }
       commits += commit.changes().isEmpty() ? 0 : 1;
-      if (target.apply(commit) && isCatalogKnown && unseen.isEmpty()) {
-        maybeSealEarly(commit);
+      if (target.apply(commit) && isCatalogKnown()) {
+        if (isLookDue) {
+          look();
+          isLookDue = false;
+        }
+        if (unseen.isEmpty() && isCatalogKnown()) {
+          maybeSealEarly(commit);
+        }
       }
     }
   }
@@ -241,15 +258,11 @@ public final class Sealer {
     }
   }
 
-  private Fingerprint.Sighting awaitVisible(Fingerprint.Sighting first)
-      throws SQLException, InterruptedException {
-    Fingerprint.Sighting sighting = first;
+  private void awaitVisible() throws SQLException, InterruptedException {
     for (int pauseMillis = 0; !unseen.isEmpty(); pauseMillis = Math.min(2 * pauseMillis + 1, 50)) {
       source.pause(pauseMillis);
-      sighting = look();
-      unseen.removeIf(sighting.snapshot()::sees);
+      look();
     }
-    return sighting;
   }
 
   private void close(StreamedCommit heartbeat, Beat beat)

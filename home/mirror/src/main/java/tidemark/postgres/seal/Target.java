@@ -40,8 +40,8 @@ public interface Target {
 
   /**
    * Seals likewise after the commit that was just applied, if that is worthwhile and safe.
-   * PostgreSQL shows every commit so far, and its catalog had the {@link #fingerprint} after a
-   * later heartbeat.
+   * PostgreSQL shows every commit so far, and its catalog had the {@link #fingerprint} after the
+   * last of them that changed it.
    *
    * @return whether it did
    */

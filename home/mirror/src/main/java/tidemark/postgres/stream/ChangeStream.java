@@ -38,13 +38,14 @@ public final class ChangeStream implements AutoCloseable {
 
   /** Small blocks, so that a large transaction is noticed early and holds up others briefly. */
   private static final List<String> SETTINGS =
-      List.of("logical_decoding_work_mem=1MB", "wal_sender_timeout=10000");
+      List.of("logical_decoding_work_mem=1MB", "wal_sender_timeout=10000", CatalogCommits.SETTING);
 
   private final Link link;
   private final String slot;
   private final int serverProcess;
   private final CopyDual wire;
   private final Assembler assembler;
+  private final CatalogCommits catalogCommits;
   private final BlockingQueue<StreamedCommit> commits = new LinkedBlockingQueue<>();
   private final FloodDelay delay = new FloodDelay(System.nanoTime());
   private final Semaphore room = new Semaphore(MAX_QUEUED_BYTES);
@@ -65,6 +66,7 @@ public final class ChangeStream implements AutoCloseable {
     this.slot = slot;
     this.assembler = assembler;
     serverProcess = link.jdbc().unwrap(PGConnection.class).getBackendPID();
+    catalogCommits = new CatalogCommits(link.jdbc().getMetaData().getDatabaseMajorVersion());
     wire =
         link.copying()
             .copyDual(
@@ -123,6 +125,7 @@ public final class ChangeStream implements AutoCloseable {
   /** Says where the server's WAL ends just now, and what it shows. Any thread may call it. */
   public void onServer(long position, Snapshot snapshot) {
     assembler.onServer(position, snapshot);
+    catalogCommits.onServer(snapshot);
     endedBelow.put(position, snapshot.xmin());
   }
 
@@ -147,7 +150,7 @@ public final class ChangeStream implements AutoCloseable {
   private void run() {
     try {
       long reportedNanos = System.nanoTime();
-      CopyReader reader = new CopyReader(link, wire);
+      CopyReader reader = new CopyReader(link, wire, catalogCommits::onNotice);
       for (byte[] message; (message = reader.next()) != null; ) {
         if (isDroppingSlot) {
           reader.abandon();
@@ -180,6 +183,7 @@ public final class ChangeStream implements AutoCloseable {
     long nowNanos = System.nanoTime();
     assembler.onRead(message.getLong(1), nowNanos);
     if (commit != null) {
+      commit = catalogCommits.mark(commit);
       delay.onCommit(commit.anchor().micros(), message.getLong(SENT_AT));
       room.acquire(weight(commit));
       commits.add(commit);

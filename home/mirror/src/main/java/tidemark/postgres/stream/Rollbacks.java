@@ -56,6 +56,12 @@ public final class Rollbacks {
       }
     }
     return new StreamedCommit(
-        commit.anchor(), commit.endPosition(), commit.mark(), kept, spoiled, commit.bytes());
+        commit.anchor(),
+        commit.endPosition(),
+        commit.mark(),
+        kept,
+        spoiled,
+        commit.bytes(),
+        commit.catalogWriters());
   }
 }

@@ -5,9 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 import tidemark.postgres.catalog.CatalogReader;
@@ -17,6 +19,9 @@ import tidemark.postgres.catalog.SystemCatalog;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.catalog.Tripwires;
 import tidemark.postgres.connect.Link;
+import tidemark.postgres.stream.Assembler;
+import tidemark.postgres.stream.ChangeStream;
+import tidemark.postgres.stream.StreamedCommit;
 import tidemark.sql.catalog.Definitions;
 
 /** The short cuts by which changes to the catalog are noticed and read, against the long way. */
@@ -110,6 +115,48 @@ class CatalogChangesTest extends MirrorTest {
   }
 
   @Test
+  void theStreamNamesEachCommitThatChangesTheCatalogAndNoOther() throws Exception {
+    discardServerAfterwards();
+    configure("autovacuum", "off");
+    makeSmallTable();
+    Client superuser = connect("tidemark");
+    superuser.run("CREATE PUBLICATION tidemark FOR TABLE t");
+    superuser.select("SELECT pg_create_logical_replication_slot('watched', 'pgoutput')");
+    ChangeStream stream =
+        closing(
+            ChangeStream.open(
+                url(), "watched", "watched", 0, new Assembler(LIMITS, _ -> 0, _ -> {})));
+    // Nothing is proved until the decoder has been heard.
+    assertTrue(nextWrite(stream).followsCatalogChange());
+
+    List<String> changes = new ArrayList<>(CHANGES.lines().toList());
+    changes.remove("CREATE PUBLICATION tidemark");
+    changes.removeIf(change -> change.contains("CONCURRENTLY") || change.contains("INTO r.a"));
+    changes.removeIf(change -> change.contains("INDEX s."));
+    changes.add("SAVEPOINT inside; GRANT SELECT ON t TO PUBLIC; RELEASE inside");
+    changes.add("UPDATE pg_attrdef SET adbin = adbin; UPDATE pg_am SET amname = amname");
+    for (String change : changes) {
+      assertEquals(List.of(), nextWrite(stream).catalogWriters(), change);
+      superuser.run("BEGIN", change);
+      int xid = Integer.parseInt(superuser.select("SELECT pg_current_xact_id()"));
+      superuser.run("COMMIT");
+      assertEquals(List.of(xid), nextWrite(stream).catalogWriters(), change);
+    }
+
+    // The driver would keep to itself the notices that follow a reported setting.
+    configure("IntervalStyle", "iso_8601");
+    administer("ALTER ROLE app CONNECTION LIMIT 1000");
+    assertTrue(nextWrite(stream).followsCatalogChange());
+    app.run("BEGIN", "CREATE TABLE undone ()", "ROLLBACK");
+    assertEquals(List.of(), nextWrite(stream).catalogWriters());
+  }
+
+  private StreamedCommit nextWrite(ChangeStream stream) throws Exception {
+    app.run("UPDATE t SET n = n + 1");
+    return Objects.requireNonNull(stream.poll(TimeUnit.MINUTES.toNanos(1)));
+  }
+
+  @Test
   void anEditOfALargeCatalogThatNothingAnnouncesIsFoundAllTheSame() throws Exception {
     // An analysis would trip a wire.
     discardServerAfterwards();
@@ -160,34 +207,25 @@ class CatalogChangesTest extends MirrorTest {
     LongAdder fullLooks = new LongAdder();
     CatalogReader reader = new CatalogReader(link, () -> TableFilter.ALL, Definitions.NONE);
     Tripwires tripwires = new Tripwires(reader, fullLooks::increment);
-    Link lane = link.openSibling();
-    Tripwires.Wires wires = tripwires.new Wires(lane);
+    Tripwires.Wires wires = tripwires.new Wires(link.openSibling());
     Fingerprint known = reader.read().fingerprint();
-    tripwires.take(glance(lane, wires));
+    tripwires.take(wires.glance());
     tripwires.look(known);
     long roleQuestions = roleQuestions(link);
     long policyScans = policyScans(link);
     fullLooks.reset();
 
     app.run("CREATE TEMP TABLE own ()");
-    tripwires.take(glance(lane, wires));
+    tripwires.take(wires.glance());
     // This one is taken only after a full look that began later, and left the roles out.
     administer("ALTER ROLE app BYPASSRLS", "ALTER ROLE app NOBYPASSRLS");
-    Tripwires.Glance late = glance(lane, wires);
+    Tripwires.Glance late = wires.glance();
     assertEquals(known.hash(), tripwires.look(known).hash());
     assertEquals(1, fullLooks.sum());
     assertEquals(roleQuestions, roleQuestions(link));
     assertTrue(policyScans(link) - policyScans < 50);
     tripwires.take(late);
     assertNotEquals(known.hash(), tripwires.look(known).hash());
-  }
-
-  private static Tripwires.Glance glance(Link lane, Tripwires.Wires wires) throws SQLException {
-    try (PreparedStatement statement = lane.jdbc().prepareStatement(Tripwires.QUERY)) {
-      wires.bind(statement, 1);
-      statement.execute();
-      return wires.read(statement);
-    }
   }
 
   private static long roleQuestions(Link link) throws SQLException {

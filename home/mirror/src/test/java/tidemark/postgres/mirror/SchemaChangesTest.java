@@ -92,14 +92,16 @@ class SchemaChangesTest extends MirrorTest {
   }
 
   @Test
-  void anUnpublishingCountsBeforeItIsVisible() throws Exception {
+  void anUnpublishingThatIsOpenOrRolledBackLeavesItsTableServed() throws Exception {
     serveSmallTable();
+    int index = indexOf("t");
     Client open = connect("app");
     open.run("BEGIN", "ALTER PUBLICATION tidemark DROP TABLE t");
-    app.run("UPDATE t SET n = 0");
-    assertNull(home.select(ALL));
+    app.run("CREATE SCHEMA prompts_a_reading", "UPDATE t SET n = 0");
+    assertStillMirrored(index, ALL);
     open.run("ROLLBACK");
-    assertMirrored(ALL);
+    app.run("DROP SCHEMA prompts_a_reading", "UPDATE t SET n = 1");
+    assertStillMirrored(index, ALL);
   }
 
   @Test

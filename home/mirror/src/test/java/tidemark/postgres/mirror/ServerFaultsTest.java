@@ -312,6 +312,17 @@ class ServerFaultsTest extends MirrorTest {
 
   @Test
   void aStreamedCommitIsNotServedUntilPostgresShowsIt() throws Exception {
+    assertNothingIsSealedUntilShown("UPDATE t SET n = 0");
+  }
+
+  /** The stream obeys it at once, and so leaves out the update. */
+  @Test
+  void noSealPassesAnUnpublishingThatPostgresDoesNotShowYet() throws Exception {
+    assertNothingIsSealedUntilShown(
+        "ALTER PUBLICATION tidemark DROP TABLE t", "UPDATE t SET n = 0");
+  }
+
+  private void assertNothingIsSealedUntilShown(String commit, String... later) throws Exception {
     discardServerAfterwards();
     Postgres standby = closing(server.startStandby());
     configure("synchronous_standby_names", "standby");
@@ -323,13 +334,15 @@ class ServerFaultsTest extends MirrorTest {
         "the pause",
         () -> replay.select("SELECT pg_get_wal_replay_pause_state()").equals("paused"));
     CompletableFuture<Void> write =
-        inBackground(connect("app"), "SET synchronous_commit = remote_apply", "UPDATE t SET n = 0");
+        inBackground(connect("app"), "SET synchronous_commit = remote_apply", commit);
     Wait.until(
         "the write to wait",
         () ->
             app.select(
-                    "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE 'UPDATE%'")
+                    "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query = '%s'"
+                        .formatted(commit))
                 .equals("1"));
+    app.run(later);
     assertNoProof();
     assertEquals("1,10;2,20;3,30", home.selectAt(0, ALL));
     replay.run("SELECT pg_wal_replay_resume()");

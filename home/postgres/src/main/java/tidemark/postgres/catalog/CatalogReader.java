@@ -627,20 +627,22 @@ public final class CatalogReader {
     Map<Long, Published> tables =
         batch.byId(
             """
-            SELECT prrelid, prqual IS NULL AND prattrs IS NULL AND r.xmax = '0', r.oid
+            SELECT prrelid, prqual IS NULL AND prattrs IS NULL AND %s = '0', r.oid
             FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid WHERE pubname = ?
-            """,
+            """
+                .formatted(SystemCatalog.remover("r.xmax")),
             row -> new Published(row.getBoolean(2), row.getString(3)),
             link.cluster().publication());
     return batch.list(
         """
             SELECT pubowner,
               pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot
-                AND xmax = '0' AND coalesce(to_jsonb(p) ->> 'pubgencols', 's') = 's',
+                AND %s = '0' AND coalesce(to_jsonb(p) ->> 'pubgencols', 's') = 's',
               puballtables OR EXISTS (SELECT FROM pg_publication_namespace WHERE pnpubid = p.oid),
               oid || '/' || xmin
             FROM pg_publication p WHERE pubname = ?
-            """,
+            """
+            .formatted(SystemCatalog.remover("xmax")),
         row ->
             new Publication(
                 row.getLong(1), row.getBoolean(2), row.getBoolean(3), row.getString(4), tables),

@@ -1,6 +1,7 @@
 package tidemark.postgres.catalog;
 
 import java.sql.SQLException;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
 import tidemark.postgres.connect.Link;
@@ -25,6 +26,17 @@ public record Snapshot(long xmax, Set<Long> running) {
     return new Snapshot(Long.parseLong(parts[1]), running);
   }
 
+  /** The same, as if these were unfinished too. */
+  Snapshot without(Collection<Long> xids) {
+    Set<Long> all = new HashSet<>(running);
+    xids.stream().map(xid -> widened(xid.intValue())).filter(xid -> xid < xmax).forEach(all::add);
+    return new Snapshot(xmax, all);
+  }
+
+  private long widened(int xid) {
+    return xmax + (xid - (int) xmax);
+  }
+
   /** Every earlier transaction had ended. */
   public long xmin() {
     return running.stream().reduce(xmax, Math::min);
@@ -32,7 +44,7 @@ public record Snapshot(long xmax, Set<Long> running) {
 
   /** Takes a streamed id, which has only the low 32 bits, to be the nearest that ends in them. */
   public boolean sees(int committedXid) {
-    long xid = xmax + (committedXid - (int) xmax);
+    long xid = widened(committedXid);
     return xid < xmax && !running.contains(xid);
   }
 

@@ -114,11 +114,24 @@ public record SystemCatalog(String name, Group group, String relationColumn, Str
     return ALL.stream().filter(catalog -> Set.of(groups).contains(catalog.group));
   }
 
-  /** The stream obeys the deletion of a publication's row before others can see it. */
   private String writers() {
     return "%s FROM %s WHERE %s"
         .formatted(
-            name.startsWith("pg_publication") ? "ARRAY[xmin, xmax]" : "xmin", name, condition);
+            name.startsWith("pg_publication")
+                ? "ARRAY[xmin, %s]".formatted(remover("xmax"))
+                : "xmin",
+            name,
+            condition);
+  }
+
+  /**
+   * The stream obeys the deletion of a publication's row as soon as its commit is in the WAL, and a
+   * seal waits for that commit to be visible. But on an untried version the stream does not tell of
+   * it, so there a deletion counts from the start.
+   */
+  static String remover(String xmax) {
+    return "CASE WHEN current_setting('server_version_num')::int < %d THEN '0' ELSE %s END"
+        .formatted(Tripwires.FIRST_UNTRIED_VERSION, xmax);
   }
 
   private static SystemCatalog ofRelation(String name, String column) {

@@ -43,7 +43,7 @@ import tidemark.postgres.connect.Link;
  */
 public final class Tripwires {
   /** No document promises any of this, so it is trusted only as far as the tests have run. */
-  static final int FIRST_UNTRIED_VERSION = 19_0000;
+  public static final int FIRST_UNTRIED_VERSION = 19_0000;
 
   private static final long LEAST_SWEEP_REST_NANOS = Scheduler.SECONDS;
   private static final long MOST_SWEEP_REST_NANOS = 30 * Scheduler.SECONDS;
@@ -84,7 +84,9 @@ public final class Tripwires {
           ELSE coalesce(min(transactionid::text::int8), -1) END
         FROM pg_lock_status()
         WHERE granted AND (locktype IN ('transactionid', 'object') OR mode = 'AccessExclusiveLock')
-        GROUP BY virtualtransaction HAVING bool_or(locktype IN ('relation', 'object')));
+        GROUP BY virtualtransaction HAVING bool_or(locktype IN ('relation', 'object'))),
+        ARRAY(SELECT transactionid::text::int8 FROM pg_lock_status()
+          WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND granted);
       SELECT %s, %s,
         concat(%s, %s, ARRAY(SELECT xmin FROM pg_type WHERE typname = ANY (?::name[])),
           (SELECT max(oid) FROM pg_type)), %s, %%s;
@@ -98,8 +100,7 @@ public final class Tripwires {
                   SystemCatalog.UNANNOUNCED_WRITERS, "xmin FROM " + Fingerprint.OWN_TYPES),
               TEXT_SEARCH_WIRE);
 
-  /** A glance. It may follow other statements in one round trip. */
-  public static final String QUERY = GLANCE.formatted(RoleTraces.WIRES);
+  private static final String QUERY = GLANCE.formatted(RoleTraces.WIRES);
 
   /** On the reader's link, the roles' wires would wipe out its {@link RoleTraces}. */
   private static final String OWN_QUERY = GLANCE.formatted("0, 0, 0, 0, 0, 0");
@@ -115,6 +116,7 @@ public final class Tripwires {
   /**
    * What one connection saw.
    *
+   * @param snapshot it shows a transaction only if that has also sent word of its changes
    * @param micros PostgreSQL's time since 1970, just after the snapshot
    * @param mayHaveChanged the catalog, since that connection's last glance
    * @param mayRolesHaveChanged likewise, or their memberships
@@ -169,11 +171,7 @@ public final class Tripwires {
   /** Gives a snapshot, and the hash as it is then or later. */
   public Fingerprint.Sighting look(Fingerprint known) throws SQLException {
     if (glanced == null) {
-      try (PreparedStatement statement = link.jdbc().prepareStatement(OWN_QUERY)) {
-        own.bind(statement, 1);
-        statement.execute();
-        take(own.read(statement));
-      }
+      take(own.glance(OWN_QUERY));
       if (current == null || !current.hash().startsWith(roleTraces.ask(link))) {
         current = null;
         areRolesDue = true;
@@ -248,6 +246,12 @@ public final class Tripwires {
     glanced = glance.snapshot;
   }
 
+  /** The next look dates from this snapshot, and the caller vouches that it needs no glance. */
+  public void takeUnchanged(Snapshot snapshot, long seenMicros) {
+    micros = seenMicros;
+    glanced = snapshot;
+  }
+
   private static ResultSet rowOf(PreparedStatement statement) throws SQLException {
     ResultSet row = statement.getResultSet();
     row.next();
@@ -268,36 +272,40 @@ public final class Tripwires {
 
   /** Those of one connection to the same server, which may have a thread of its own. */
   public final class Wires {
+    private final Link connection;
     private String analysed = "";
     private String smallCatalogs = "";
     private List<String> boundNames = List.of();
-    private long tookNanos;
 
     public Wires(Link link) throws SQLException {
+      connection = link;
       link.execute(
-          """
-          PREPARE tidemark_analysed AS SELECT extract(epoch FROM 'now'::timestamptz)::text,
-            (extract(epoch FROM clock_timestamp()) * 1e6)::int8""");
+          "PREPARE tidemark_analysed AS SELECT extract(epoch FROM 'now'::timestamptz)::text");
     }
 
-    /** How long PostgreSQL took over the last glance, by its own clock. */
-    public long tookNanos() {
-      return tookNanos;
+    public Glance glance() throws SQLException {
+      return glance(QUERY);
     }
 
-    /** Sets the one parameter of {@link #QUERY}. */
-    public void bind(PreparedStatement statement, int index) throws SQLException {
+    private Glance glance(String query) throws SQLException {
+      try (PreparedStatement statement = connection.jdbc().prepareStatement(query)) {
+        bind(statement);
+        statement.execute();
+        return read(statement);
+      }
+    }
+
+    private void bind(PreparedStatement statement) throws SQLException {
       List<String> names = reader.ownTypeNames;
       if (!names.equals(boundNames)) {
         // A type may have lost its name again before it was first asked after.
         smallCatalogs = "";
       }
       boundNames = names;
-      statement.setObject(index, names.toArray(String[]::new));
+      statement.setObject(1, names.toArray(String[]::new));
     }
 
-    /** Takes the results of {@link #QUERY}, starting with the current one. */
-    public Glance read(PreparedStatement statement) throws SQLException {
+    private Glance read(PreparedStatement statement) throws SQLException {
       ResultSet first = rowOf(statement);
       Snapshot snapshot = Snapshot.parse(first.getString(1));
       long seenMicros = first.getLong(2);
@@ -305,6 +313,7 @@ public final class Tripwires {
           Stream.of((Long[]) first.getArray(3).getArray())
               .anyMatch(
                   xid -> xid == ALTERS_PUBLICATION || (xid > 0 && snapshot.sees(xid.intValue())));
+      Snapshot announced = snapshot.without(List.of((Long[]) first.getArray(4).getArray()));
       statement.getMoreResults();
       ResultSet row = rowOf(statement);
       Set<Stir> stirred = EnumSet.noneOf(Stir.class);
@@ -317,15 +326,13 @@ public final class Tripwires {
           isInDoubt || !row.getBoolean(3) || Wire.hasTripped(row, 11) || Wire.hasTripped(row, 14);
       smallCatalogs = row.getString(7);
       statement.getMoreResults();
-      ResultSet last = rowOf(statement);
-      String now = last.getString(1);
-      tookNanos = 1_000 * (last.getLong(2) - seenMicros);
+      String now = rowOf(statement).getString(1);
       if (routines || !now.equals(analysed)) {
         stirred.add(Stir.ROUTINES);
       }
       analysed = now;
       boolean mayHaveChanged = roles || others || !stirred.isEmpty();
-      return new Glance(snapshot, seenMicros, stirred, mayHaveChanged, roles, System.nanoTime());
+      return new Glance(announced, seenMicros, stirred, mayHaveChanged, roles, System.nanoTime());
     }
   }
 }

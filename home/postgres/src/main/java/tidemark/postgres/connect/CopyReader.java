@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.sql.SQLException;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyOut;
 import org.postgresql.core.PGStream;
 import org.postgresql.core.QueryExecutorBase;
 import org.postgresql.jdbc.PgConnection;
+import org.postgresql.util.ServerErrorMessage;
 
 /**
  * Reads the messages of a copy, or of the stream, in bounded memory. One can be of 1 GB, and the
@@ -25,9 +27,17 @@ public final class CopyReader {
   /** Null in the simulator. */
   private final @Nullable PGStream socket;
 
+  private final Consumer<String> onNotice;
+
   private int unreadBytes;
 
   public CopyReader(Link link, CopyOut copy) {
+    this(link, copy, _ -> {});
+  }
+
+  /** The listener gets the message of each notice, before anything that has followed it. */
+  public CopyReader(Link link, CopyOut copy, Consumer<String> onNotice) {
+    this.onNotice = onNotice;
     this.copy = copy;
     socket = link.jdbc() instanceof PgConnection real ? socketOf(real) : null;
   }
@@ -50,6 +60,7 @@ public final class CopyReader {
     try {
       socket.skip(unreadBytes);
       unreadBytes = 0;
+      takeAsides(socket);
       if (socket.peekChar() != 'd') {
         return copy.readFromCopy();
       }
@@ -59,6 +70,18 @@ public final class CopyReader {
       return socket.receive(length - unreadBytes);
     } catch (IOException e) {
       throw failure(e);
+    }
+  }
+
+  /** If the driver read a setting's new value, it would keep the notices that follow to itself. */
+  private void takeAsides(PGStream in) throws IOException {
+    while (in.peekChar() == 'N' || in.peekChar() == 'S') {
+      boolean isNotice = in.receiveChar() == 'N';
+      String fields = in.receiveString(in.receiveInteger4() - Integer.BYTES);
+      if (isNotice) {
+        onNotice.accept(
+            Objects.requireNonNullElse(new ServerErrorMessage(fields).getMessage(), ""));
+      }
     }
   }
 

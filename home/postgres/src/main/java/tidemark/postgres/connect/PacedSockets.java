@@ -18,7 +18,7 @@ public final class PacedSockets extends ProbedSockets {
   private static final long WINDOW_NANOS = 10 * Scheduler.MILLIS;
 
   /** About 15,000 small commits a second. */
-  private static final int BUSY_BYTES_PER_WINDOW = 30_000;
+  private static final int BUSY_BYTES_PER_WINDOW = 55_000;
 
   private static final long BUSY_PAUSE_NANOS = Scheduler.MILLIS;
 

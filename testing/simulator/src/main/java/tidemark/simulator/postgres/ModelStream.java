@@ -36,6 +36,8 @@ final class ModelStream implements Feed.Stream, Server.Worker {
   private static final int LANES = 2;
   private static final int MAX_UNTAKEN = 20;
 
+  private record Arrival(Commit commit, List<Integer> catalogWriters) {}
+
   private final Link link;
   private final OwnConnection connection;
   private final Server server;
@@ -44,7 +46,8 @@ final class ModelStream implements Feed.Stream, Server.Worker {
   private final Catalogs catalogs;
   private final Assembler assembler;
   private final PgOutput output = new PgOutput();
-  private final ArrayDeque<Commit> arrived = new ArrayDeque<>();
+  private final ArrayDeque<Arrival> arrived = new ArrayDeque<>();
+  private final List<Integer> catalogWriters = new ArrayList<>();
   private final ArrayDeque<Beat> beats = new ArrayDeque<>();
   private CompletableFuture<Boolean> news = new CompletableFuture<>();
   private @Nullable Demands demands;
@@ -104,9 +107,15 @@ final class ModelStream implements Feed.Stream, Server.Worker {
   }
 
   private void onArrival(List<Commit> commits) {
-    commits.stream()
-        .filter(each -> each.mark != 0 || !each.changes.isEmpty())
-        .forEach(arrived::add);
+    for (Commit each : commits) {
+      if (each.contents.catalogVersion() == each.xid) {
+        catalogWriters.add((int) each.xid);
+      }
+      if (each.mark != 0 || !each.changes.isEmpty()) {
+        arrived.add(new Arrival(each, List.copyOf(catalogWriters)));
+        catalogWriters.clear();
+      }
+    }
     news.complete(true);
   }
 
@@ -165,10 +174,11 @@ final class ModelStream implements Feed.Stream, Server.Worker {
 
   @Override
   public @Nullable StreamedCommit poll() throws SQLException, InterruptedException {
-    Commit commit = take(arrived);
-    if (commit == null) {
+    Arrival arrival = take(arrived);
+    if (arrival == null) {
       return null;
     }
+    Commit commit = arrival.commit;
     if (commit.isUnsendable) {
       throw new SQLException("no binary output function is available", "42883");
     }
@@ -178,7 +188,8 @@ final class ModelStream implements Feed.Stream, Server.Worker {
     for (byte[] message : output.encode(commit)) {
       assembled = assembler.accept(ByteBuffer.wrap(message));
     }
-    return Rollbacks.without(link, Objects.requireNonNull(assembled));
+    return Rollbacks.without(
+        link, Objects.requireNonNull(assembled).following(arrival.catalogWriters));
   }
 
   @Override

@@ -2,6 +2,7 @@ package tidemark.simulator.sealing;
 
 import java.sql.SQLException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +15,7 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.postgres.catalog.Fingerprint;
+import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.seal.Demands;
 import tidemark.postgres.seal.ResumePoint;
 import tidemark.postgres.seal.SealSource;
@@ -226,7 +228,7 @@ public final class Sealing {
   private static final class Sent {
     final Transaction transaction;
     final Beat beat;
-    Fingerprint.@Nullable Sighting glance;
+    @Nullable Snapshot snapshot;
 
     Sent(Transaction transaction, Beat beat) {
       this.transaction = transaction;
@@ -238,7 +240,13 @@ public final class Sealing {
     private final int era = faults;
     private final ArrayDeque<Sent> sent = new ArrayDeque<>();
     private long position;
-    private Fingerprint.@Nullable Sighting glance;
+    private @Nullable Snapshot snapshot;
+
+    /** The changes of the catalog that the stream has told of, and no look has shown. */
+    private final List<Integer> unglanced = new ArrayList<>();
+
+    /** The last hash that was known and found to be outdated. */
+    private @Nullable String outdated = store.fingerprint().hash();
 
     Connection(@Nullable Anchor anchor) {
       position =
@@ -253,12 +261,12 @@ public final class Sealing {
       if (sent.isEmpty()) {
         send();
       }
-      while (sent.getFirst().glance == null) {
+      while (sent.getFirst().snapshot == null) {
         pass();
         server.advance(sent.getFirst().transaction);
       }
       Sent oldest = sent.remove();
-      glance = oldest.glance;
+      snapshot = oldest.snapshot;
       return random.nextInt(30) == 0 ? null : oldest.beat;
     }
 
@@ -269,8 +277,8 @@ public final class Sealing {
         send();
       }
       for (Sent each : sent) {
-        if (each.glance == null && each.transaction.isVisible()) {
-          each.glance = sight();
+        if (each.snapshot == null && each.transaction.isVisible()) {
+          each.snapshot = server.snapshot();
         }
       }
     }
@@ -281,20 +289,22 @@ public final class Sealing {
       sent.add(new Sent(heartbeat, new Beat(name, server.position() + 1, demands.take(), nanos)));
     }
 
-    private Fingerprint.Sighting sight() {
-      return new Fingerprint.Sighting(server.snapshot(), server.catalog().toString());
-    }
-
     @Override
     public @Nullable StreamedCommit poll() throws SQLException {
       if (random.nextInt(3) == 0) {
         pass();
         return null;
       }
+      List<Integer> writers = new ArrayList<>();
       for (Transaction next : server.wal) {
+        if (next.start >= position && (next.kind == Kind.MIGRATION || next.kind == Kind.GRANT)) {
+          writers.add((int) next.xid);
+        }
         if (next.start >= position && (next.kind == Kind.WRITE || next.kind == Kind.MESSAGE)) {
           position = next.end;
-          return new StreamedCommit(next.anchor(), next.end, next.mark, List.of(), Set.of(), 0);
+          unglanced.addAll(writers);
+          return new StreamedCommit(
+              next.anchor(), next.end, next.mark, List.of(), Set.of(), 0, writers);
         }
       }
       return null;
@@ -307,16 +317,17 @@ public final class Sealing {
 
     @Override
     public Fingerprint.Sighting look(Fingerprint known) throws SQLException {
-      Fingerprint.Sighting earlier = glance;
-      glance = null;
-      if (earlier != null && random.nextBoolean()) {
-        return earlier;
+      Snapshot seen = snapshot == null || !unglanced.isEmpty() ? server.snapshot() : snapshot;
+      snapshot = null;
+      boolean isDue = !unglanced.isEmpty() || known.hash().equals(outdated);
+      unglanced.removeIf(seen::sees);
+      if (random.nextBoolean()) {
+        pass();
       }
-      pass();
-      // After a wire has tripped, the hash is later than the glance.
-      return earlier == null
-          ? sight()
-          : new Fingerprint.Sighting(earlier.snapshot(), sight().hash());
+      // A sweep hashes the catalog unasked. The hash is later than the snapshot.
+      String hash = isDue || random.nextInt(50) == 0 ? server.catalog().toString() : known.hash();
+      outdated = hash.equals(known.hash()) ? null : known.hash();
+      return new Fingerprint.Sighting(seen, hash);
     }
 
     @Override
