@@ -448,6 +448,7 @@ among [the known issues](../docs/known-issues.md).
 - [Tests that failed by chance](bug-tests-that-failed-by-chance.md)
 - [Tests that had been made looser](bug-tests-that-were-loosened.md)
 - [Texts and plans filled a cache's heap, outside its budgets](bug-memory-of-each-loop.md)
+- [The simulator's two servers were one run](bug-model-servers-shared-a-run.md)
 - [The benchmark called answers wrong that were not](bug-benchmark-blamed-right-answers.md)
 - [The built-in database divided integers where PostgreSQL divides numerics](bug-built-in-order-of-parameters.md)
 - [The built-in database ignored the token for "all that is saved" in a snapshot](bug-fresh-token-in-a-snapshot.md)

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.simulator.routed.FallingBack;
 import tidemark.simulator.routed.RoutedRun;
 
@@ -62,6 +64,13 @@ class RoutedRunTest {
   @Test
   void aReadThatRunsLateAfterAFailoverIsAnsweredInTime() {
     assertTrue(RoutedRun.runWithTwoClusters(2816).getOrDefault("primaries started", 0L) > 0);
+  }
+
+  /** In these, the first primary runs on, and answers reads just after its standby's promotion. */
+  @ParameterizedTest
+  @ValueSource(longs = {326, 981, 989})
+  void noReadComesFromAPrimaryThatHasBeenReplaced(long seed) {
+    assertTrue(RoutedRun.run(seed).getOrDefault("primaries STILL_RUNNING", 0L) > 0);
   }
 
   @Test

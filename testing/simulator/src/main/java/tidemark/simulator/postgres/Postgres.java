@@ -48,6 +48,7 @@ public final class Postgres {
   final History history = new History();
   private final List<Server> servers = new ArrayList<>();
   private int primaryHost;
+  private long lastStartMicros;
 
   /** The names of the clusters' publications, which all list the same tables. */
   public final Set<String> publications = new TreeSet<>();
@@ -77,7 +78,7 @@ public final class Postgres {
     for (int host = 0; host < shape.hosts; host++) {
       servers.add(
           new Server(
-              this, host == 0 ? Role.PRIMARY : Role.STANDBY, host == 0 ? 1 : 0, List.of(first)));
+              this, host == 0 ? Role.PRIMARY : Role.STANDBY, host == 0 ? 1 : 0, List.of(first), nextStartMicros()));
     }
   }
 
@@ -102,6 +103,12 @@ public final class Postgres {
 
   long micros() {
     return EPOCH_MICROS + world.nowNanos() / 1_000;
+  }
+
+  /** A run is known by its start, which two real servers do not share to the microsecond. */
+  private long nextStartMicros() {
+    lastStartMicros = Math.max(lastStartMicros + 1, micros());
+    return lastStartMicros;
   }
 
   long commitNanos() {
@@ -191,7 +198,7 @@ public final class Postgres {
     primaryHost = promotes ? 1 - primaryHost : primaryHost;
     Server next =
         new Server(
-            this, Role.PRIMARY, old.timeline + (promotes ? 1 : 0), old.wal.subList(0, count));
+            this, Role.PRIMARY, old.timeline + (promotes ? 1 : 0), old.wal.subList(0, count), promotes ? primary().startMicros : nextStartMicros());
 
     if (count < old.visibleCount) {
       history.onGoneBack(next.visible().contents, world.nowNanos());
@@ -206,7 +213,7 @@ public final class Postgres {
           }
         });
     if (promotes) {
-      // A promotion ends no connection.
+      // A promotion ends neither the run nor any connection.
       Server standby = servers.set(primaryHost, next);
       standby.timeline = next.timeline;
       next.processes.addAll(standby.processes);
@@ -227,7 +234,7 @@ public final class Postgres {
   public void rebuildStandby() {
     int host = 1 - primaryHost;
     if (shape.hosts > 1 && isUp() && servers.get(host).role != Role.STANDBY) {
-      replace(host, new Server(this, Role.STANDBY, 0, primary().wal.subList(0, 1)));
+      replace(host, new Server(this, Role.STANDBY, 0, primary().wal.subList(0, 1), nextStartMicros()));
     }
   }
 

@@ -87,13 +87,13 @@ final class Server {
 
   final Map<String, Slot> slots = new TreeMap<>();
 
-  Server(Postgres postgres, Role role, long timeline, List<Commit> wal) {
+  Server(Postgres postgres, Role role, long timeline, List<Commit> wal, long startMicros) {
     this.postgres = postgres;
     this.role = role;
     this.timeline = timeline;
     this.wal = new ArrayList<>(wal);
     visibleCount = wal.size();
-    startMicros = postgres.micros();
+    this.startMicros = startMicros;
     processors = new Processors(postgres.world, postgres.shape.cores());
   }
 
