@@ -53,5 +53,5 @@ What is given up: a client that returns no cookie, and a commit after the respon
 ## Tests that changed
 
 - `SharedTokensTest` and `RollTest` tested the leases and the roll. The former now tests the notices and counts their messages. `ProofHoldersTest` pauses, isolates and adds caches and changes the leader, and checks every 10 ms that a relay which vouches has overlooked no proof. With home's bit ignored, 25 of its 30 seeds fail.
-- `HoldTest`, the forwarding `FaultsTest` and `ForwardingTest` demanded a fresh read at every cache. They now demand that or the cookie. In `FaultsTest` a cache's lag used to last for ever, which would have sent nearly every user home and left nothing to check, so it now ends. Its application no longer commits after its head, which `HoldTest` still checks in a healthy site.
+- `HoldTest`, the forwarding `FaultsTest` and `ForwardingTest` demanded a fresh read at every cache. They now demand that or the cookie. In `FaultsTest` a cache's lag used to last for ever, which would have sent nearly every user home and left nothing to check, so it now ends. At first it accepted any cookie, and its application no longer committed after its head. That was looser than the promise. It now knows when a cache was paused, late or restarted, and at any other time demands no cookie and a last byte that covers the later commit. At all times no floor may be ahead of its cache's log.
 - `SharedWritesTest` and `LoginStateTest` hand the token to the other cache. The test that a neighbour hears without the log would now be a race, so it has moved to `SharedTokensTest`.

@@ -19,9 +19,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tidemark.testkit.SimNode;
 import tidemark.testkit.Weather;
 
-/** Requests under random faults. Each runs at most once, and every later read reflects it. */
+/**
+ * Requests under random faults. Each runs at most once, and every later read reflects it. Only while
+ * a cache is in trouble may its user be sent home instead, or a commit after its head be missed.
+ */
 class FaultsTest {
   private static final Pattern REQUEST = Pattern.compile("POST /(\\d+) ");
+  private static final Pattern HOME_COOKIE = Pattern.compile("tidemark_home=[^\r]*Max-Age=(\\d+)");
   private static final int REQUESTS = 150;
 
   static LongStream seeds() {
@@ -46,6 +50,7 @@ class FaultsTest {
     run.site.run(SECONDS);
 
     assertThat(last.text()).endsWith("ok");
+    assertThat(last.text()).doesNotContain("tidemark_home");
     assertThat(run.reads).isGreaterThan(REQUESTS / 4);
     for (int id = 0; id < REQUESTS; id++) {
       Wire client = clients.get(id);
@@ -86,6 +91,9 @@ class FaultsTest {
     final Map<Long, Long> commitNanos = new HashMap<>();
     int reads;
 
+    /** The end of the last pause, lag or restart of a cache. */
+    long troubledUntilNanos;
+
     Run(ForwardWorld site) {
       this.site = site;
       random = site.world.newRandom();
@@ -95,14 +103,17 @@ class FaultsTest {
           .setWeather(new Weather(0, 0, 0.1, 0), new Weather(0.05, 0.02, 0.2, 30 * MILLIS));
     }
 
-    /** It commits before its head, and sends its body a while later. */
+    /** It commits before its head, and again before its last byte. */
     private void serve(Wire call, String text) {
       Matcher request = REQUEST.matcher(text);
       if (request.lookingAt()) {
         int id = Integer.parseInt(request.group(1));
         assertThat(commits.put(id, commit())).as("an earlier run of %d", id).isNull();
         call.send("HTTP/1.1 200 OK|Commit: %d|Content-Length: 2||".formatted(site.commits));
-        site.world.after(random.nextLong(60 * MILLIS), () -> call.send("ok"));
+        site.world.after(random.nextLong(60 * MILLIS), () -> {
+              commits.put(id, commit());
+              call.send("ok");
+            });
       }
     }
 
@@ -113,13 +124,27 @@ class FaultsTest {
 
     Wire send(int id) {
       Wire client = anyCache().connect().send("POST /%d HTTP/1.1|Host: a||".formatted(id));
+      long sentNanos = site.world.nowNanos();
       client.onText =
           text -> {
-            if (text.startsWith("HTTP/1.1 200") && !text.contains("tidemark_home")) {
-              expectEverywhere(Long.parseLong(text.replaceAll("(?s).*Commit: (\\d+).*", "$1")));
+            boolean wasSiteWell = troubledUntilNanos < sentNanos;
+            if (text.startsWith("HTTP/1.1 200")) {
+              judgeHead(text, wasSiteWell);
+            } else if (text.equals("ok") && wasSiteWell) {
+              expectEverywhere(Objects.requireNonNull(commits.get(id)));
             }
           };
       return client;
+    }
+
+    private void judgeHead(String head, boolean wasSiteWell) {
+      Matcher cookie = HOME_COOKIE.matcher(head);
+      if (cookie.find()) {
+        assertThat(wasSiteWell).as("a user of a healthy site is sent home").isFalse();
+        assertThat(Long.parseLong(cookie.group(1))).as("its seconds").isGreaterThanOrEqualTo(2);
+      } else {
+        expectEverywhere(Long.parseLong(head.replaceAll("(?s).*Commit: (\\d+).*", "$1")));
+      }
     }
 
     private void expectEverywhere(long commit) {
@@ -128,6 +153,7 @@ class FaultsTest {
       for (ForwardWorld.Cache cache : site.caches) {
         cache.read(
             floor -> {
+              assertThat(floor).as("a floor that stalls reads").isLessThanOrEqualTo(cache.logTs);
               if (site.world.nowNanos() < coveredNanos) {
                 reads++;
                 assertThat(Math.max(floor, cache.joinedTs)).isGreaterThanOrEqualTo(commit);
@@ -147,13 +173,23 @@ class FaultsTest {
       SimNode gatewayNode = site.gateways.get(gateway).node;
       long nanos = random.nextLong(random.nextInt(4) == 0 ? 7 * SECONDS : 300 * MILLIS);
       switch (random.nextInt(6)) {
-        case 0 -> site.caches.set(cache, site.new Cache(kill(cacheNode)));
+        case 0 -> {
+          noteTrouble(0);
+          site.caches.set(cache, site.new Cache(kill(cacheNode)));
+        }
         case 1 -> site.gateways.set(gateway, site.new Gateway(kill(gatewayNode)));
-        case 2 -> pause(cacheNode, nanos);
+        case 2 -> {
+          noteTrouble(nanos);
+          pause(cacheNode, nanos);
+        }
         case 3 -> pause(gatewayNode, nanos);
         case 4 -> site.world.after(nanos, site.world.links().cutSite("eu"));
         default -> lag(anyCache(), nanos);
       }
+    }
+
+    private void noteTrouble(long nanos) {
+      troubledUntilNanos = Math.max(troubledUntilNanos, site.world.nowNanos() + nanos);
     }
 
     private static String kill(SimNode node) {
@@ -162,6 +198,7 @@ class FaultsTest {
     }
 
     private void lag(ForwardWorld.Cache cache, long nanos) {
+      noteTrouble(nanos);
       cache.lagNanos = nanos;
       site.world.after(nanos, () -> cache.lagNanos = 4 * MILLIS);
     }
