@@ -35,6 +35,7 @@ model, which had not written the code in question.
 - [Sharing the gateways' work, and waiting one's turn](sharing-the-gateways-work.md)
 - [Adopting a primary: what tells a copy of its disk from the real one](adopting-a-primary.md)
 - [The record of a cluster's servers](the-record-of-servers.md)
+- [A new home node needs a witness](a-new-node-needs-a-witness.md)
 - [Large transactions in PostgreSQL](large-transactions.md)
 - [Drafting a large transaction before its commit](drafts.md)
 - [The memory of a seal](memory-of-a-seal.md)

@@ -17,9 +17,8 @@ to make that needless. The test of that memory had gone with it.
 one that the record refuses, or a wrong node that started first would keep the right one out. The test is back in
 `DiskMirrorTest`, and failed before.
 
-**Still open.** A node that never hears the others has nothing to remember. The system identifier in the digest would
-tell unrelated servers apart, but not copies, and new nodes would draw another id after an upgrade that lost the comment.
-We did not try it. `MembershipTest` has the open bug.
+**Later.** A node that never heard the others had nothing to remember. So [the id now has the server's run in
+it](a-new-node-needs-a-witness.md#the-id).
 
 ## One of two hosts could not be removed
 
@@ -39,5 +38,5 @@ after every adoption of one primary. `WrongPostgresTest` has the test.
 
 **Cause.** The cache keeps the first record that it is shown and shows it back, so each vouches for the other.
 
-**Still open.** To them it looks just like a first start. They would have to wait for the other listed nodes, which a
-cluster that has lost those must not do. `WrongPostgresTest` has the open bug.
+**Fix.** To them it looks just like a first start. So that now [takes most of the listed
+nodes](a-new-node-needs-a-witness.md).

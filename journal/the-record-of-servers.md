@@ -94,3 +94,6 @@ Each of these is an operator's order to use that server: all nodes start empty w
 pointed at a copy, or a copy is adopted under the same id and then named in a URL. A new node on an unrelated server also
 serves its own SQL port until the first ping reaches it. A cache that has just started could take log from a node with
 another cluster's folder until that node answers its first ping, though it sends it no write.
+
+[A later change](a-new-node-needs-a-witness.md) has a new node wait for a witness, which closes its own SQL port too, and
+puts the server's run into the id.

@@ -35,4 +35,17 @@ A cache cannot tell a pooler from a client, so a direct client that calls `use_t
 
 A pooler that does not restore `application_name`, or spells its `SET` otherwise, still loses the token, and neither end can tell before the request's work. We could try only PgBouncer 1.18.
 
+We looked again for a way to make the recipes fail there. These were reasoned through, and none was built.
+
+| Option | Against it |
+|---|---|
+| Fail on a false process id | PgBouncer gives one too, and so does a pooler in session mode. Both are safe. |
+| Ask for the token again after the hand-over | A pooler mostly gives a client the connection that it has just had, so the check passes and a later statement moves. |
+| Compare the driver's last name with the session's at each hand-over | It fails the request after a move, and not the one during which the move came. |
+| Have the cache close its connection, to force a move | The pooler may just have given that to another client, and in session mode the application loses its own. |
+| Know poolers by the name with which they log in | It refuses their session mode too, and lets any unknown one pass. |
+| Open one more connection, with a token in its name, and see if that arrives | It is sound, and the one to try. But a `DataSource` cannot open such a connection, so the Java client and its recipe would go without. |
+
+On a request's own connection nothing can tell: until a pooler first moves a client, both ends get the same bytes whether or not it would restore the name. And any other setting is lost there in the same way without Tidemark, as `WithoutTidemarkTest.aPoolerLosesASessionsSettingWithNoError` shows.
+
 `FrameworksTest` runs each recipe's own tests through two PgBouncers that change the connection at every transaction.

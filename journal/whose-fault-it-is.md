@@ -53,6 +53,7 @@ Each row names its tests in `WithoutTidemarkTest`, where no node runs. They use 
 | A catalog that is edited by hand is missed. | After an `UPDATE` of `pg_constraint`, an open connection keeps the old check. | `anOpenConnectionKeepsACheckThatIsEditedByHand` |
 | An edited locale is missed. | A standby whose English locale is really the Swedish one sorts by that, with no warning. | `aStandbyOrdersTextByItsOwnMachinesLocaleWithNoWarning` |
 | `application_name` is empty after a reset, a seed is lost, or a wrongly marked C function leaves state. | Through PgBouncer the name is empty after a plain `RESET`, a plain `setseed` is lost, and one client sees another's `isn_weak(true)`. | `aPoolerLosesANameAndASeedAndSharesACompiledFunctionsState` |
+| A pooler other than PgBouncer loses the token. | PgBouncer itself loses any setting but the few that it restores, with no error. | `aPoolerLosesASessionsSettingWithNoError` |
 
 One entry failed the rule, and is among the bugs again. An undeclared parameter takes its column's new type if a migration follows its query's preparation. By its source, PgBouncer 1.21 does the same on each new connection. But the suite has
 Debian's 1.18, which keeps no prepared statements, and a test that parses a statement twice by hand would show only our own reading.

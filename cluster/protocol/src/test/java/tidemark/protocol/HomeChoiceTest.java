@@ -25,7 +25,7 @@ import tidemark.testkit.World;
 
 /** Which home a cache uses when one is out of reach, or both have a primary. */
 class HomeChoiceTest {
-  private static final ServerRecord RECORD = ServerRecord.first(0, "shop", List.of("a:5432"));
+  private static final ServerRecord RECORD = ServerRecord.first("a", 0, "shop", List.of("a:5432"));
   private static final HomePrimary PROMOTED = new HomePrimary(RECORD.id(), 0, /* hasSeat= */ false);
 
   private final World world = new World(1);

@@ -28,10 +28,15 @@ public record ServerRecord(String id, long generation, String database, List<Str
           FORM.formatted(
               "(" + ID + ")", "(\\d{1,18})", "((?:[\\w.*+-]|%\\p{XDigit}{2})+)", "(\\S+)"));
 
-  /** The id follows from the URL, so nodes that have lost the record make the same one again. */
-  public static ServerRecord first(long generation, String database, List<String> hosts) {
+  /**
+   * The id follows from the URL and from the run of the server, which neither a copy nor another
+   * server of the same name can have.
+   */
+  public static ServerRecord first(
+      String run, long generation, String database, List<String> hosts) {
     List<String> sorted = hosts.stream().sorted().toList();
-    UUID digest = UUID.nameUUIDFromBytes((sorted + database).getBytes(StandardCharsets.UTF_8));
+    UUID digest =
+        UUID.nameUUIDFromBytes((run + sorted + database).getBytes(StandardCharsets.UTF_8));
     return new ServerRecord(
         "%016x".formatted(digest.getMostSignificantBits()), generation, database, sorted);
   }

@@ -36,6 +36,10 @@ record Hearsay(Pool pool, Offsets offsets, Failovers known, Deputy deputy, Strin
     pool.tokens.onIssued(highestTs);
     String before = known.text();
     failovers.stream().filter(text -> !text.isEmpty() && !text.equals(before)).forEach(known::add);
+    if (known.url().primaryChoice().witness.isAwaited()) {
+      // A cache that knows nothing would keep this node's word, and then vouch for it.
+      return Bearings.NONE;
+    }
     Claim claim = offsets.latest();
     return new Bearings(
         claim.server(),

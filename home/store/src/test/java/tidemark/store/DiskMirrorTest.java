@@ -65,6 +65,7 @@ class DiskMirrorTest {
     final List<String> hosts;
     volatile String server;
     volatile String refusal = "";
+    volatile boolean awaitsWitness;
 
     Silent(String database, List<String> hosts, String server) {
       this.database = database;
@@ -90,6 +91,16 @@ class DiskMirrorTest {
     @Override
     public String refusal() {
       return refusal;
+    }
+
+    @Override
+    public boolean awaitsWitness() {
+      return awaitsWitness;
+    }
+
+    @Override
+    public void onWitnessed() {
+      awaitsWitness = false;
     }
 
     @Override
@@ -295,6 +306,29 @@ class DiskMirrorTest {
     assertFalse(isTurnedAway("db-1"));
     assertNull(database("db-2").leader());
     assertNull(database("db-3").leader());
+  }
+
+  @Test
+  void aNewNodeWaitsForMostOfTheOthersButOnlyUntilItHasHeldASeal() throws IOException {
+    list(3);
+    startWithoutRecord("db-1");
+    awaitObstacle("db-1", "Its folder is new");
+    assertTrue(upstreams.get("db-1").awaitsWitness);
+
+    startWithoutRecord("db-2");
+    awaitAllInStep();
+    seal("first");
+    String leader = Objects.requireNonNull(database("db-1").leader());
+    stopAll();
+    startWithoutRecord(leader);
+    DiskCluster.eventually(() -> upstreams.get(leader).awaitsWitness ? null : 1);
+    awaitAllInStep();
+  }
+
+  private void startWithoutRecord(String name) throws IOException {
+    Silent upstream = new Silent("shop", HOSTS, "1");
+    upstream.awaitsWitness = true;
+    start(name, upstream);
   }
 
   @Test

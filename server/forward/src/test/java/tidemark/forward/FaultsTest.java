@@ -20,8 +20,9 @@ import tidemark.testkit.SimNode;
 import tidemark.testkit.Weather;
 
 /**
- * Requests under random faults. Each runs at most once, and every later read reflects it. Only while
- * a cache is in trouble may its user be sent home instead, or a commit after its head be missed.
+ * Requests under random faults. Each runs at most once, and every later read reflects it. Only
+ * while a cache is in trouble may its user be sent home instead, or a commit after its head be
+ * missed.
  */
 class FaultsTest {
   private static final Pattern REQUEST = Pattern.compile("POST /(\\d+) ");
@@ -110,7 +111,9 @@ class FaultsTest {
         int id = Integer.parseInt(request.group(1));
         assertThat(commits.put(id, commit())).as("an earlier run of %d", id).isNull();
         call.send("HTTP/1.1 200 OK|Commit: %d|Content-Length: 2||".formatted(site.commits));
-        site.world.after(random.nextLong(60 * MILLIS), () -> {
+        site.world.after(
+            random.nextLong(60 * MILLIS),
+            () -> {
               commits.put(id, commit());
               call.send("ok");
             });

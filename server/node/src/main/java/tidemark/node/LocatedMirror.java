@@ -63,6 +63,16 @@ record LocatedMirror(Mirror mirror, PostgresUrl url) implements RemoteUpstream {
   }
 
   @Override
+  public boolean awaitsWitness() {
+    return url.primaryChoice().witness.isAwaited();
+  }
+
+  @Override
+  public void onWitnessed() {
+    url.primaryChoice().witness.onFound();
+  }
+
+  @Override
   public String refusal() {
     return Objects.requireNonNullElse(url.primaryChoice().estrangement(), "");
   }

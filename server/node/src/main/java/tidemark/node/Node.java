@@ -102,7 +102,8 @@ public final class Node {
         new Wiring(
             settings,
             links,
-            given.replicas().equals(List.of(given.self())),
+            given.replicas().stream()
+                .allMatch(peer -> peer.address().equals(given.self().address())),
             scheduler,
             network,
             metrics,

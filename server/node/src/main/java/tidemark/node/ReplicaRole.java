@@ -134,6 +134,9 @@ public final class ReplicaRole {
   private DiskMirror openMirror(Wiring wiring, MirrorSettings settings) throws IOException {
     new DataDirectory(dataDir).claimForCluster(settings.url().cluster().text());
     TimelineFile timelines = new TimelineFile(dataDir, settings.url());
+    if (!wiring.isAlone()) {
+      settings.url().primaryChoice().witness.require();
+    }
     hostWatch = new HostWatch(settings.url(), () -> new StandbySlot(System::nanoTime));
     OrdersFile orders = new OrdersFile(dataDir, wiring.scheduler().newWorkers("orders", 1));
     orderStore = orders;
@@ -162,6 +165,11 @@ public final class ReplicaRole {
     timelines.keep();
     offsetFile.keep(accord.offsets, wiring.scheduler().newWorkers("offset", 1));
     return opened;
+  }
+
+  /** A record ends the wait only after it has been compared, so the wait is read first. */
+  private static boolean standsAside(PrimaryChoice choice) {
+    return choice.witness.isAwaited() || choice.estrangement() != null;
   }
 
   private record Listed(HomeNodes all, boolean isAlone) implements Members {
@@ -280,7 +288,7 @@ public final class ReplicaRole {
       BooleanSupplier isTurnedAway =
           () ->
               (store instanceof DiskMirror copy && copy.isTurnedAway())
-                  || (postgres != null && postgres.url().primaryChoice().estrangement() != null);
+                  || (postgres != null && standsAside(postgres.url().primaryChoice()));
       pool =
           postgres == null
               ? null

@@ -92,7 +92,10 @@ final class AddressWatch implements AutoCloseable {
         link.report(host);
       }
       Seat used = choice.seat();
-      if (used == null || !used.server().equals(link.primary()) || !choice.allows(host)) {
+      if (used == null
+          || !used.server().equals(link.primary())
+          || !choice.allows(host)
+          || choice.witness.isAwaited()) {
         return;
       }
       Seat held = Seat.read(link);

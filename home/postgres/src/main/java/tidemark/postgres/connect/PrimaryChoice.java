@@ -36,6 +36,7 @@ public final class PrimaryChoice {
   }
 
   public final Connections connections = new Connections(this::allows);
+  public final Witness witness = new Witness();
   private final Membership membership = new Membership();
   private final List<Standby> standbys = new CopyOnWriteArrayList<>();
   private final Map<Host, Role> roles = new HashMap<>();
@@ -301,6 +302,7 @@ public final class PrimaryChoice {
   public void onKeptRecord(ServerRecord kept) {
     if (!kept.equals(keptRecord())) {
       change(() -> seat = membership.takeKept(kept, seat) ? seat : null);
+      witness.onFound();
     }
   }
 

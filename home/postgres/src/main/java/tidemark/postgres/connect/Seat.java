@@ -190,7 +190,8 @@ public record Seat(
     ServerRecord record =
         used.record != null
             ? used.record
-            : ServerRecord.first(used.reign.adoption(), url.database(), names(url.hosts()));
+            : ServerRecord.first(
+                used.server, used.reign.adoption(), url.database(), names(url.hosts()));
     write(
         primary,
         List.of(primary.cluster().publication()),

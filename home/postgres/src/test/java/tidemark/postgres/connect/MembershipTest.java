@@ -17,7 +17,6 @@ import tidemark.core.Reign;
 import tidemark.core.ServerRecord;
 import tidemark.postgres.connect.PostgresUrl.Host;
 import tidemark.postgres.connect.PrimaryChoice.Role;
-import tidemark.testkit.KnownBug;
 
 /** Which hosts the cluster's record lets a home node use. Nothing is dialled. */
 class MembershipTest {
@@ -25,9 +24,10 @@ class MembershipTest {
   private static final Host B = new Host("b.invalid", 5432);
   private static final Host STAGING = new Host("staging.invalid", 5432);
   private static final Reign FIRST = new Reign(1, 1);
-  private static final ServerRecord OURS = ServerRecord.first(0, "shop", Seat.names(List.of(A, B)));
+  private static final ServerRecord OURS =
+      ServerRecord.first("a", 0, "shop", Seat.names(List.of(A, B)));
   private static final ServerRecord THEIRS =
-      ServerRecord.first(500, "shop", Seat.names(List.of(STAGING)));
+      ServerRecord.first("staging", 500, "shop", Seat.names(List.of(STAGING)));
   private static final Seat AT_A = new Seat(A.toString(), "a", FIRST).with(OURS);
   private static final Seat AT_STAGING =
       new Seat(STAGING.toString(), "staging", new Reign(9, 4, 500)).with(THEIRS);
@@ -103,11 +103,13 @@ class MembershipTest {
     assertTrue(choice.allows(A));
   }
 
-  @KnownBug(failsWith = "it uses the other cluster's server")
-  void aNewNodeRefusesTheServerOfAClusterThatHasTheSameNamesForItsOwn() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"9", "1"})
+  void aNewNodeRefusesTheServerOfAClusterThatHasTheSameNamesForItsOwn(long system)
+      throws IOException {
     start(STAGING);
-    Reign unrelated = new Reign(9, 1);
-    ServerRecord alike = ServerRecord.first(0, "shop", OURS.hosts());
+    Reign unrelated = new Reign(system, 1);
+    ServerRecord alike = ServerRecord.first("staging", 0, "shop", OURS.hosts());
     see(STAGING, "staging", unrelated, new Seat(A.toString(), "staging", unrelated).with(alike));
     choice.onKeptRecord(OURS);
     assertFalse(choice.allows(STAGING), "it uses the other cluster's server");
@@ -177,7 +179,8 @@ class MembershipTest {
 
   @Test
   void aSeatReadsBackAsItWasWrittenWhateverItsDatabaseIsCalled() {
-    ServerRecord odd = ServerRecord.first(7, "a b. Record, 'é%\n", List.of("[::1]:5432", "b:1"));
+    ServerRecord odd =
+        ServerRecord.first("17.5", 7, "a b. Record, 'é%\n", List.of("[::1]:5432", "b:1"));
     Seat seat = new Seat("b:1", "17.5", new Reign(-3, 2, 7), 4, 3, List.of("[::1]:5432"), odd);
     assertEquals(seat, Failovers.parse(seat.text()));
   }

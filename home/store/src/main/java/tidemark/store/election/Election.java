@@ -29,6 +29,8 @@ import tidemark.store.state.ReplicatedLog;
  *   <li>Of the nodes that hear each other and no leader, the one with the latest seal leads.
  *   <li>With a majority it takes the slot from whoever has it. Without, it waits until the slot is
  *       free or stands still. See {@link Candidacy}.
+ *   <li>One that has never held a seal leads only with a majority, or once it has been shown the
+ *       cluster's record of servers.
  *   <li>Of two leaders that meet, the one with the later seal stays.
  * </ul>
  *
@@ -86,6 +88,8 @@ public final class Election implements ReplicatedLog {
   private volatile Claim claim = Claim.NONE;
   private volatile boolean isBacklogged;
   private volatile boolean isTurnedAway;
+  private volatile boolean isWitnessed;
+  private volatile boolean awaitsWitness;
   private volatile Need need = Need.SOME;
 
   private boolean hasLeft;
@@ -111,6 +115,7 @@ public final class Election implements ReplicatedLog {
     Scheduler scheduler = means.scheduler;
     run = random.nextLong();
     source = Source.of(upstream);
+    awaitsWitness = upstream.awaitsWitness();
     peers = new Peers(scheduler, network, members);
     log = new OwnLog(means, copy, peers::tick, this::review);
     looks = new SlotLooks(scheduler, upstream, peers::tick, this::review);
@@ -144,7 +149,13 @@ public final class Election implements ReplicatedLog {
    */
   public void confer(RemoteUpstream upstream) {
     others.forEach(other -> upstream.learn(other.source().failovers()));
+    if (isWitnessed) {
+      upstream.onWitnessed();
+    }
+    // The record that ends the wait may refuse this node, so the wait is read first and ends last.
+    boolean stillAwaits = upstream.awaitsWitness();
     source = Source.of(upstream);
+    awaitsWitness = stillAwaits;
   }
 
   /** Says whether the disk syncs promptly and PostgreSQL is in reach. */
@@ -244,6 +255,7 @@ public final class Election implements ReplicatedLog {
       peers.noteOverrulers(source);
     }
     hasTakenPart |= stage().hasLeader();
+    isWitnessed = hasTakenPart || peers.hasMajority() || !log.released().equals(Point.START);
     isTurnedAway = !hasTakenPart && !peers.strangers().isEmpty() && !peers.hasMajority();
     if (role instanceof Lead lead) {
       String why =
@@ -258,13 +270,18 @@ public final class Election implements ReplicatedLog {
       pursuit.maybeAsk();
     } else if (role instanceof Candidacy candidacy && log.state() == OwnLog.State.OPEN) {
       Candidacy.Verdict verdict = candidacy.judge(standing());
-      if (verdict != Candidacy.Verdict.WAIT) {
+      if (verdict != Candidacy.Verdict.WAIT && !isUnproved()) {
         LOG.info("This node leads the mirror, in touch with {}", peers.inTouch().keySet());
         Handouts handouts = new Handouts(means.scheduler, means.reader, peers, copy, random);
         become(new Lead(peers, log, looks, handouts, verdict == Candidacy.Verdict.SEIZE));
       }
     }
     publish();
+  }
+
+  /** Whether a wrong setting would go unnoticed if this node led. */
+  private boolean isUnproved() {
+    return (awaitsWitness && !isWitnessed) || !source.refusal().isEmpty();
   }
 
   private void followBestLeader() {
@@ -355,6 +372,9 @@ public final class Election implements ReplicatedLog {
               strangers.entrySet().stream()
                   .map(each -> each.getKey() + " is given " + each.getValue().source().describe())
                   .collect(Collectors.joining(" and ")));
+    } else if (stage == Stage.ADRIFT && isUnproved()) {
+      return "Its folder is new, so it waits until most home nodes run, or a node shows it the cluster's servers."
+          + " If the others are gone for good, check its --postgres, and start it with a --db that lists only itself";
     }
     return switch (stage) {
       case CLOSED, OPENING, GONE -> "Its copy of the mirror is not open yet";

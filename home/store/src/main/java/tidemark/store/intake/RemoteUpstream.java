@@ -39,6 +39,14 @@ public interface RemoteUpstream extends Upstream {
   /** Takes in another replica's {@link #failovers}. */
   default void learn(String failovers) {}
 
+  /** Whether nothing but its own setting says that this replica's server is the cluster's. */
+  default boolean awaitsWitness() {
+    return false;
+  }
+
+  /** Other replicas mirror the same server, or this one has done so before. */
+  default void onWitnessed() {}
+
   /** Why the server that this replica was given is not the cluster's; empty unless that is so. */
   default String refusal() {
     return "";

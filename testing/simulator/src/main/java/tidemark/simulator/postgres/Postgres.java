@@ -78,7 +78,11 @@ public final class Postgres {
     for (int host = 0; host < shape.hosts; host++) {
       servers.add(
           new Server(
-              this, host == 0 ? Role.PRIMARY : Role.STANDBY, host == 0 ? 1 : 0, List.of(first), nextStartMicros()));
+              this,
+              host == 0 ? Role.PRIMARY : Role.STANDBY,
+              host == 0 ? 1 : 0,
+              List.of(first),
+              nextStartMicros()));
     }
   }
 
@@ -198,7 +202,11 @@ public final class Postgres {
     primaryHost = promotes ? 1 - primaryHost : primaryHost;
     Server next =
         new Server(
-            this, Role.PRIMARY, old.timeline + (promotes ? 1 : 0), old.wal.subList(0, count), promotes ? primary().startMicros : nextStartMicros());
+            this,
+            Role.PRIMARY,
+            old.timeline + (promotes ? 1 : 0),
+            old.wal.subList(0, count),
+            promotes ? primary().startMicros : nextStartMicros());
 
     if (count < old.visibleCount) {
       history.onGoneBack(next.visible().contents, world.nowNanos());
@@ -234,7 +242,8 @@ public final class Postgres {
   public void rebuildStandby() {
     int host = 1 - primaryHost;
     if (shape.hosts > 1 && isUp() && servers.get(host).role != Role.STANDBY) {
-      replace(host, new Server(this, Role.STANDBY, 0, primary().wal.subList(0, 1), nextStartMicros()));
+      replace(
+          host, new Server(this, Role.STANDBY, 0, primary().wal.subList(0, 1), nextStartMicros()));
     }
   }
 

@@ -182,6 +182,16 @@ class WithoutTidemarkTest {
   }
 
   @Test
+  void aPoolerLosesASessionsSettingWithNoError(@TempDir Path dir) throws Exception {
+    String show = "SELECT coalesce(current_setting('shop.token', true), '')";
+    try (PgBouncer pooler = PgBouncer.start(dir, server.port());
+        RawClient one = new RawClient(pooler.port(), "app")) {
+      assertEquals("7", last(one, "SET shop.token = 7; " + show));
+      assertEquals("", last(one, show));
+    }
+  }
+
+  @Test
   void anOpenConnectionKeepsACheckThatIsEditedByHand() throws Exception {
     String insert = "INSERT INTO cell VALUES (%d, 'new')";
     last(admin, "ALTER TABLE cell ADD CONSTRAINT small CHECK (id < 100)");

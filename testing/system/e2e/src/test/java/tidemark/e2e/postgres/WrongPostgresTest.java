@@ -10,12 +10,13 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
 import tidemark.harness.Session;
 import tidemark.testkit.FreePorts;
-import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** A home node's file names another server, which has the same database and roles. */
@@ -25,6 +26,7 @@ class WrongPostgresTest {
   private static final int CACHE = 3;
   private static final int SPARE = 4;
   private static final int WRITES = 12;
+  private static final String WAITS = "Its folder is new";
 
   @Test
   void aNodeThatIsTurnedAwayRunsNothingEvenOnceTheOthersHaveDied(@TempDir Path dir)
@@ -65,7 +67,7 @@ class WrongPostgresTest {
       machines.kill(RIGHT);
       machines.kill(CACHE);
       machines.startHome(WRONG, "db-2", staging, both);
-      machines.awaitReady(WRONG);
+      machines.await(WRONG, "/readyz", WAITS);
       machines.startCache(CACHE, "eu-1", "db = " + both, machines.disk(CACHE));
       awaitRefusal(machines, WRONG);
       assertThrows(SQLException.class, () -> write(machines, CACHE, 2));
@@ -78,19 +80,33 @@ class WrongPostgresTest {
     }
   }
 
-  @KnownBug(failsWith = "a write went to the wrong server")
-  void aCacheWithNoDiskSendsNothingToAWrongNodeThatIsUpFirst(@TempDir Path dir) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCacheWithNoDiskSendsNothingToAWrongNodeThatIsUpFirst(
+      boolean hasOwnCluster, @TempDir Path dir) throws Exception {
     try (Postgres real = Postgres.startLogical(Postgres.versions().getLast());
         Postgres staging = Postgres.startLogical(Postgres.versions().getLast());
         Machines machines = new Machines(dir, "db-1", "db-2", "eu-1")) {
       Machines.prepare(staging);
+      if (hasOwnCluster) {
+        machines.startHome(SPARE, "db-2", staging, "db-2=" + machines.address(SPARE));
+        awaitComment(staging, "Record");
+        machines.kill(SPARE);
+      }
       String both = startRight(machines, real);
       awaitRecord(dir.resolve("data-" + RIGHT + "/TIMELINES"));
       machines.kill(RIGHT);
       machines.kill(CACHE);
       machines.startHome(WRONG, "db-2", staging, both);
       machines.startCache(CACHE, "eu-1", "db = " + both);
-      Eventually.expect("a write", () -> write(machines, CACHE, 2));
+      machines.await(CACHE, "/v1/cluster", WAITS);
+      assertThrows(SQLException.class, () -> write(machines, CACHE, 2));
+      assertThrows(SQLException.class, () -> write(machines, WRONG, 2));
+
+      machines.startHome(RIGHT, "db-1", real, both);
+      Eventually.expect("a write", () -> write(machines, CACHE, 3));
+      awaitRefusal(machines, WRONG);
+      assertEquals("3", stored(real));
       assertEquals("1", stored(staging), "a write went to the wrong server");
     }
   }
@@ -134,8 +150,7 @@ class WrongPostgresTest {
             "db-1=%s, db-2=%s, db-3=%s"
                 .formatted(
                     machines.address(RIGHT), machines.address(WRONG), machines.address(SPARE));
-        machines.startHome(RIGHT, "db-1", Machines.url(real, standby), all);
-        machines.startCache(CACHE, "eu-1", "db = " + all, machines.disk(CACHE));
+        startFirst(machines, Machines.url(real, standby), all);
         awaitRecord(dir.resolve("data-" + CACHE + "/SERVERS"));
         try (Postgres staging = real.startStandby()) {
           staging.promote();
@@ -263,10 +278,17 @@ class WrongPostgresTest {
   private static String startRight(Machines machines, Postgres real) throws Exception {
     Machines.prepare(real);
     String both = "db-1=%s, db-2=%s".formatted(machines.address(RIGHT), machines.address(WRONG));
-    machines.startHome(RIGHT, "db-1", real, both);
-    machines.startCache(CACHE, "eu-1", "db = " + both, machines.disk(CACHE));
-    machines.awaitReady(RIGHT, CACHE);
+    startFirst(machines, Machines.url(real), both);
     return both;
+  }
+
+  /** Starts the cache, and a cluster of one home node that then lists the others. */
+  private static void startFirst(Machines machines, String url, String all) throws Exception {
+    machines.startHome(RIGHT, "db-1", url, "db-1=" + machines.address(RIGHT));
+    machines.awaitReady(RIGHT);
+    machines.relist(RIGHT, all);
+    machines.startCache(CACHE, "eu-1", "db = " + all, machines.disk(CACHE));
+    machines.awaitReady(RIGHT, CACHE);
   }
 
   private static String read(Machines machines, int machine) throws SQLException {
