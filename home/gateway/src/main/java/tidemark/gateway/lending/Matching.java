@@ -5,6 +5,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.gateway.connection.ServerConnection;
 import tidemark.gateway.lending.Pool.Borrower;
+import tidemark.gateway.session.Residue;
+import tidemark.gateway.session.SessionState;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
 
@@ -94,19 +96,21 @@ public final class Matching {
       return null; // The login triggers have to run after it has come.
     }
     Note.Open opening = borrower.opening();
-    long session = borrower.state().session;
+    for (ServerConnection each : stock.idle) {
+      if (each.isLastOf(borrower.state().session)
+          && mayServe(each, borrower, mayDial)
+          && !each.residue().isBetterLeftBy(borrower.state())) {
+        return each;
+      }
+    }
+    int bestPossible = Residue.bestFitFor(borrower.state()) + 1;
     ServerConnection best = null;
     int bestFit = -1;
     for (ServerConnection each : stock.idle) {
-      if ((!each.isPrivate() || each.isLastOf(session))
-          && (each.residue == null || !borrower.state().needsNewConnection)
-          && pool.external.areAlike(each.login, opening.login())
-          && (each.isLastOf(session) || each.suits(borrower.state()))
-          && !each.isTooOldFor(borrower.state())
-          && (!each.hasOldDefinitions || !mayDial || cannotDoWithout(each, borrower))) {
-        if (each.isLastOf(session) && !each.residue().isBetterLeftBy(borrower.state())) {
-          return each;
-        }
+      if (bestFit == bestPossible) {
+        break;
+      }
+      if (mayServe(each, borrower, mayDial)) {
         int fit = each.residue == null ? 0 : each.residue.fitFor(borrower.state());
         boolean isMissed = isMissed(each);
         fit =
@@ -120,6 +124,15 @@ public final class Matching {
       }
     }
     return best;
+  }
+
+  private boolean mayServe(ServerConnection idle, Borrower borrower, boolean mayDial) {
+    SessionState state = borrower.state();
+    return (idle.isLastOf(state.session) || (!idle.isPrivate() && idle.suits(state)))
+        && (idle.residue == null || !state.needsNewConnection)
+        && pool.external.areAlike(idle.login, borrower.opening().login())
+        && !idle.isTooOldFor(state)
+        && (!idle.hasOldDefinitions || !mayDial || cannotDoWithout(idle, borrower));
   }
 
   private boolean cannotDoWithout(ServerConnection outdated, Borrower borrower) {

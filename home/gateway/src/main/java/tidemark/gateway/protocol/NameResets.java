@@ -2,6 +2,7 @@ package tidemark.gateway.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import tidemark.core.SqlException;
@@ -20,7 +21,7 @@ import tidemark.sql.syntax.Lexer;
 record NameResets(List<Insertion> insertions, List<Boolean> sets) {
   static final NameResets NONE = new NameResets(List.of(), List.of());
 
-  private static final Pattern WORTH_READING = Pattern.compile("(?i)\\breset\\b|application_name");
+  private static final List<String> WORTH_READING = List.of("reset", "application_name");
   private static final Pattern RESET =
       Pattern.compile(
           "reset (all|%s)|set (local |session )?%1$s (to|=) default"
@@ -32,7 +33,8 @@ record NameResets(List<Insertion> insertions, List<Boolean> sets) {
 
   /** For a text in which strings conform to the standard. */
   static NameResets in(String sql, String name) {
-    if (name.isEmpty() || !WORTH_READING.matcher(sql).find()) {
+    if (name.isEmpty()
+        || WORTH_READING.stream().noneMatch(sql.toLowerCase(Locale.ROOT)::contains)) {
       return NONE;
     }
     NameResets found = new NameResets(new ArrayList<>(), new ArrayList<>());

@@ -4,6 +4,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.gateway.connection.ServerConnection;
 import tidemark.gateway.effects.Code;
+import tidemark.gateway.effects.Consequences;
 import tidemark.gateway.effects.Effect;
 import tidemark.gateway.lending.Pool;
 import tidemark.gateway.session.SessionState;
@@ -49,9 +50,14 @@ final class Transaction {
 
   /** Whether the catalog fails to prove that it has changed no rows. */
   boolean mayHaveWritten() {
-    return transcript != null
-        && !Set.of()
-            .equals(transcript.graphBefore.consequencesOf(withPrepared(transcript.code)).written());
+    if (transcript == null) {
+      return false;
+    }
+    Consequences consequences =
+        transcript.code.has(Effect.RUNS_PREPARED)
+            ? transcript.graphBefore.consequencesOf(withPrepared(transcript.code))
+            : transcript.foreseen();
+    return !Set.of().equals(consequences.written());
   }
 
   /** Adds what the session's earlier transactions have left for an {@code EXECUTE} to run. */

@@ -199,6 +199,19 @@ public final class Residue {
         : customNames;
   }
 
+  /** No connection's {@link #fitFor} is higher. */
+  public static int bestFitFor(SessionState state) {
+    return customNamesIn(state.settings) + customNamesIn(state.defaults);
+  }
+
+  private static int customNamesIn(Map<String, String> settings) {
+    int count = 0;
+    for (String name : settings.keySet()) {
+      count += name.contains(".") ? 1 : 0;
+    }
+    return count;
+  }
+
   /** Whether its own session, which has nothing to lose here, needs one without that library. */
   public boolean isBetterLeftBy(SessionState state) {
     return routines != Routines.NONE && state.namesPlpgsqlSetting && !isPrivate && !hasSequences;

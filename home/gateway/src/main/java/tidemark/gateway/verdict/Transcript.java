@@ -151,7 +151,6 @@ public final class Transcript {
   /** Takes the catalog as it is seen on the way, whose routines may be gone by the end. */
   public void meet(CatalogGraph graph) {
     if (!graph.equals(graphBefore) && graph.consequencesOf(code).has(Effect.HIDES_STATE)) {
-      foreseen = null;
       addCode(Code.of(Effect.HIDES_STATE));
     }
   }
@@ -162,6 +161,7 @@ public final class Transcript {
   }
 
   private void addCode(Code more) {
+    foreseen = null;
     code.add(more);
     if (sinceHandOver != null) {
       sinceHandOver.add(more);
@@ -212,7 +212,6 @@ public final class Transcript {
     Statement statement = prepared.get(FramedMessage.string(body));
     if (statement == null) {
       // No Parse has given the name, so it can only be one of SQL's PREPARE.
-      foreseen = null;
       addCode(Code.of(Effect.RUNS_PREPARED));
       addClosed();
       return;
@@ -224,7 +223,6 @@ public final class Transcript {
   }
 
   private void addRun(Statement statement, @Nullable FramedMessage bind) {
-    foreseen = null;
     addCode(statement.withGivenCommands(graphBefore, bind));
     if (statement.code().has(Effect.RUNS_PREPARED)) {
       for (Statement named : prepared.values()) {
@@ -277,10 +275,15 @@ public final class Transcript {
 
   /** By the catalog as it was last seen. */
   public boolean foresees(Effect effect) {
+    return foreseen().has(effect);
+  }
+
+  /** All that it may do, by that catalog. It is not to be changed. */
+  public Consequences foreseen() {
     if (foreseen == null) {
       foreseen = graphBefore.consequencesOf(code);
     }
-    return foreseen.has(effect);
+    return foreseen;
   }
 
   /** By the catalog as it was last seen, without what any statement may run. */
@@ -307,7 +310,7 @@ public final class Transcript {
 
   /** By the catalog as it was last seen. */
   boolean namesWrite() {
-    Set<String> written = graphBefore.consequencesOf(code).written();
+    Set<String> written = foreseen().written();
     return written != null && !written.isEmpty();
   }
 

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.postgres.connect.ClusterName;
@@ -48,7 +47,7 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
   /** Searching a longer text would hold up all of a home node's sessions. */
   private static final int MAX_CHARS = 4 << 20;
 
-  private static final Pattern WORTH_READING = Pattern.compile("(?i)alter|drop|create_hypertable");
+  private static final List<String> WORTH_READING = List.of("alter", "drop", "create_hypertable");
   private static final Set<String> MAY_HARM = Set.of("drop", "generated", "identity", "access");
   private static final Set<String> HOLDS_KEYS = Set.of("index", "type", "domain", "function");
   private static final Set<String> LEADS_STATEMENT = Set.of(";", "begin", "then", "else", "loop");
@@ -94,7 +93,8 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
 
   /** For a text in which strings conform to the standard. */
   public static Clearance of(String sql) {
-    if (sql.length() > MAX_CHARS || !WORTH_READING.matcher(sql).find()) {
+    if (sql.length() > MAX_CHARS
+        || WORTH_READING.stream().noneMatch(sql.toLowerCase(Locale.ROOT)::contains)) {
       return NONE;
     }
     Clearance found = new Clearance(new ArrayList<>(), new ArrayList<>());
