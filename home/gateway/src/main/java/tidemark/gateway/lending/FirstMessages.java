@@ -32,6 +32,10 @@ public record FirstMessages(List<FramedMessage> messages, List<String> texts, bo
 
   private static final Pattern BEGINS = Pattern.compile("(?i)\\s*+(?:begin|start)\\b");
 
+  private static final Pattern ENDS =
+      Pattern.compile(
+          "(?i)(?:^|;)\\s*+(?:commit|end|rollback)(?:\\s++(?:work|transaction))?\\s*+;?\\s*+$");
+
   /** It takes nothing from the input that follows its first message. */
   public static FirstMessages of(FramedMessage first, Splitter input) {
     if (first.bytes().length > Statement.MAX_DECODED_BYTES) {
@@ -59,7 +63,11 @@ public record FirstMessages(List<FramedMessage> messages, List<String> texts, bo
   /** Whether they seem to leave a transaction open. That only decides in which line they wait. */
   public boolean seemLasting() {
     return !isWhole
-        || texts.stream().anyMatch(sql -> BEGINS.matcher(sql).lookingAt())
+        || (seemToBegin() && (texts.isEmpty() || !ENDS.matcher(texts.getLast()).find()));
+  }
+
+  private boolean seemToBegin() {
+    return texts.stream().anyMatch(sql -> BEGINS.matcher(sql).lookingAt())
         || messages.stream()
             .anyMatch(
                 message ->

@@ -223,22 +223,33 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
       return null;
     }
     T best = null;
-    Need bestNeed = null;
+    int bestRank = Integer.MAX_VALUE;
     for (var line : lines.entrySet()) {
       var first = line.getValue().firstEntry();
       boolean isOverdue = scheduler.nowNanos() - first.getValue() > OVERDUE_NANOS;
-      Need need = isOverdue ? Need.WRITE : line.getKey().need;
-      if ((bestNeed == null || need.compareTo(bestNeed) < 0)
-          && mayStart(line.getKey(), isOverdue)
-          && !first.getKey().isHeldBack()) {
+      int rank = rankOf(line.getKey(), isOverdue);
+      if (rank < bestRank && mayStart(line.getKey(), isOverdue) && !first.getKey().isHeldBack()) {
         best = first.getKey();
-        bestNeed = need;
+        bestRank = rank;
       }
-      if (bestNeed == Need.WRITE) {
+      if (bestRank == 0) {
         break;
       }
     }
     return best;
+  }
+
+  /**
+   * The lowest goes first. A lasting loan takes a hundred times as long as a single statement's, so
+   * equal turns would give such loans nearly all of the pool. They get those only up to half of it.
+   */
+  private int rankOf(Line line, boolean isOverdue) {
+    return switch (isOverdue ? Need.WRITE : line.need) {
+      case WRITE ->
+          line.isLasting && 2 * (lasting - held.getAsInt()) >= poolSize.getAsInt() ? 1 : 0;
+      case READ -> 2;
+      case FALLBACK -> 3;
+    };
   }
 
   /** Anyone who may start and passes a test, whoever's turn it is. The test is told since when. */

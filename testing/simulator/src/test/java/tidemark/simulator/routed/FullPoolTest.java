@@ -106,7 +106,7 @@ class FullPoolTest {
     writer.send(List.of(write(run, key)), Line.Form.SIMPLE, _ -> keepWriting(run, writer, key));
   }
 
-  private static Step write(RoutedRun run, int key) {
+  static Step write(RoutedRun run, int key) {
     int write = run.context.history().newWrite();
     return Step.of(new Step.Write(write), Command.UPSERT.template, "t0", List.of(key, write));
   }
