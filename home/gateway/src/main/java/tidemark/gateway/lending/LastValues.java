@@ -30,12 +30,14 @@ public final class LastValues {
 
   /**
    * Only an error says that there is none, and one that is not caught would be logged. The call
-   * locks its sequence, for which another session must not have to wait.
+   * locks its sequence, for which another session must not have to wait. The discard spares the
+   * next session a round trip.
    */
   private static final String READ =
       """
       SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = 10;
-      DO $$BEGIN RAISE INFO '%', pg_catalog.lastval(); EXCEPTION WHEN OTHERS THEN NULL; END$$
+      DO $$BEGIN RAISE INFO '%', pg_catalog.lastval(); EXCEPTION WHEN OTHERS THEN NULL; END$$;
+      DISCARD SEQUENCES
       """;
 
   /** A whole Query that only asks for the value, with what it calls that. */
@@ -89,7 +91,9 @@ public final class LastValues {
         READ,
         outcome -> {
           SqlException error = outcome.error();
-          if (error != null && error.state().startsWith("42")) {
+          if (error == null) {
+            connection.residue().onSequencesDiscarded();
+          } else if (error.state().startsWith("42")) {
             unable.add(loginOf(connection));
           }
           reading.dueNanos = null;

@@ -161,6 +161,10 @@ public final class Residue {
     return hasSequences;
   }
 
+  public void onSequencesDiscarded() {
+    hasSequences = false;
+  }
+
   private boolean isAddedName(String name) {
     return name.contains(".") && !profile.settings().containsKey(name);
   }
