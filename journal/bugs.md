@@ -525,3 +525,4 @@ among [the known issues](../docs/known-issues.md).
 - [Writes and settings that the pool's scan did not see](bug-unseen-writes-and-settings.md)
 - [Writes failed after a standby had given only a query's first row](bug-first-row-from-a-standby.md)
 - [Writes were refused on one gateway while the others' queues moved](bug-writes-starved-on-one-gateway.md)
+- [Awaited transactions held up other writes](bug-awaited-transactions-held-up-others.md)
