@@ -46,7 +46,7 @@ A cache now answers only after it has raised its floor, so the check that made r
 
 We had overlooked that the application at home now gets pages to serve. Our own booking example answered those with 404, which its test met only when a new cluster's relay could not yet vouch. It now serves them, and the test always asks for one.
 
-We have not yet measured, on real processes, the messages of ten caches or the reads beside a paused one.
+On real processes, ten caches that answer 2,000 reads a second send 0.6 TCP segments for each, besides the clients' own. We have timed the reads beside a bad cache only on three shared cores, so those figures merely steer. The other caches' p99 stayed under 15 ms while one was paused. But it was 281 ms in the second in which that one woke, and another run had 1.1 s of slow reads. We have not told the woken cache's use of those cores from a fault of the design.
 
 What is given up: a client that returns no cookie, and a commit after the response's head, have only the 2 s bound while a cache is late.
 
