@@ -10,6 +10,7 @@ import tidemark.feed.FeedMessage.Appointment;
 import tidemark.feed.FeedMessage.Behind;
 import tidemark.feed.FeedMessage.Contest;
 import tidemark.feed.FeedMessage.Discover;
+import tidemark.feed.FeedMessage.Early;
 import tidemark.feed.FeedMessage.Fetch;
 import tidemark.feed.FeedMessage.Heartbeat;
 import tidemark.feed.FeedMessage.JoinRequest;
@@ -25,6 +26,7 @@ import tidemark.feed.FeedMessage.Redirect;
 import tidemark.feed.FeedMessage.Seen;
 import tidemark.feed.FeedMessage.Status;
 import tidemark.feed.FeedMessage.View;
+import tidemark.log.EarlyFrame;
 import tidemark.log.Frame;
 import tidemark.net.Network;
 import tidemark.net.Peer;
@@ -53,6 +55,7 @@ final class FeedCodec {
   private static final int CONTEST = 14;
   private static final int COMPRESSED = 15;
   private static final int SEEN = 16;
+  private static final int EARLY = 17;
 
   private static final int ZSTD_LEVEL = 1;
   private static final int MIN_COMPRESSED_BYTES = 200;
@@ -102,6 +105,7 @@ final class FeedCodec {
         Chain.write(m.links(), m.frame().afterTs(), out);
         out.bool(m.isToSoleRelay());
       }
+      case Early m -> m.frame().writeTo(out.int8(EARLY).uuid(m.epoch()));
       case NoPiece m -> {
         out.int8(NO_PIECE).uuid(m.epoch()).int8(m.partition()).varLong(m.requestId());
         out.int8(m.reason().ordinal());
@@ -172,6 +176,7 @@ final class FeedCodec {
       case JOINED -> new Joined(in.varLong(), in.bytes(), History.readFrom(in));
       case FETCH -> readFetch(in);
       case PIECE -> readPiece(in);
+      case EARLY -> new Early(in.uuid(), EarlyFrame.readFrom(in));
       case NO_PIECE -> new NoPiece(in.uuid(), readPartition(in), in.varLong(), in.oneOf(REASONS));
       case HEARTBEAT ->
           new Heartbeat(

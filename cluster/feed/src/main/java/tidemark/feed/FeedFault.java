@@ -8,31 +8,41 @@ import tidemark.log.Frame;
  * @param slow their rows are left out of the log, and come only as repairs
  * @param lagging their rows come by no path
  * @param stalledAfterTs the site can fetch the log up to here, and gets no more of it
+ * @param early whether the early changes go on while the log is stalled
  * @param unproved the site's probes get no answers
  */
-public record FeedFault(long slow, long lagging, long stalledAfterTs, boolean unproved) {
+public record FeedFault(
+    long slow, long lagging, long stalledAfterTs, boolean early, boolean unproved) {
   public static final long NEVER = Long.MAX_VALUE;
-  public static final FeedFault NONE = new FeedFault(0, 0, NEVER, false);
+  public static final FeedFault NONE = new FeedFault(0, 0, NEVER, false, false);
 
   /** A stalled log stops where it is, though probes are answered. */
   public FeedFault(long slow, long lagging, boolean stalled) {
-    this(slow, lagging, stalled ? 0 : NEVER, false);
+    this(slow, lagging, stalled ? 0 : NEVER, false, false);
   }
 
   public FeedFault andPartitions(long moreSlow, long moreLagging) {
-    return new FeedFault(slow | moreSlow, lagging | moreLagging, stalledAfterTs, unproved);
+    return new FeedFault(slow | moreSlow, lagging | moreLagging, stalledAfterTs, early, unproved);
   }
 
   public FeedFault stallingAfter(long ts) {
-    return new FeedFault(slow, lagging, ts, unproved);
+    return new FeedFault(slow, lagging, ts, false, unproved);
+  }
+
+  public FeedFault stallingSeals() {
+    return new FeedFault(slow, lagging, 0, true, unproved);
   }
 
   public FeedFault withProofs(boolean areGiven) {
-    return new FeedFault(slow, lagging, stalledAfterTs, !areGiven);
+    return new FeedFault(slow, lagging, stalledAfterTs, early, !areGiven);
   }
 
   boolean stalled() {
     return stalledAfterTs != NEVER;
+  }
+
+  boolean passesEarlyChanges() {
+    return early || !stalled();
   }
 
   long withheld() {

@@ -3,6 +3,7 @@ package tidemark.feed;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import tidemark.log.EarlyFrame;
 import tidemark.log.Frame;
 import tidemark.net.Peer;
 import tidemark.origin.Epochs;
@@ -84,6 +85,9 @@ sealed interface FeedMessage {
       this(epochs, partition, requestId, frame, links, false);
     }
   }
+
+  /** It travels down the site's tree as pieces do, but nobody keeps it or asks for it. */
+  record Early(UUID epoch, EarlyFrame frame) implements FeedMessage {}
 
   record NoPiece(UUID epoch, int partition, long requestId, Reason reason) implements FeedMessage {}
 

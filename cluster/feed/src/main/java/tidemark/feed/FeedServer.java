@@ -21,6 +21,7 @@ import tidemark.feed.FeedMessage.JoinRequest;
 import tidemark.feed.FeedMessage.Joined;
 import tidemark.feed.FeedMessage.Probe;
 import tidemark.feed.FeedMessage.Seen;
+import tidemark.log.EarlyFrame;
 import tidemark.log.Frame;
 import tidemark.net.Departures;
 import tidemark.net.Network;
@@ -57,6 +58,7 @@ public final class FeedServer {
   private final Leases leases;
   private final LogShaper shaper;
   private final LiveStream live;
+  private final EarlyStream early;
   private final LogServer log;
   private int proofsUnderWay;
   private long bytesSinceProof;
@@ -92,6 +94,14 @@ public final class FeedServer {
             large,
             chain,
             this::fault,
+            metrics);
+    early =
+        new EarlyStream(
+            scheduler,
+            database,
+            outbox,
+            leases,
+            site -> fault(site).passesEarlyChanges() && !network.isFull(site),
             metrics);
     log =
         new LogServer(
@@ -138,6 +148,12 @@ public final class FeedServer {
   /** The site has been told a recent timestamp, so its caches may be about to wait for the log. */
   public void hurry(String site) {
     live.hurry(site);
+    early.want(site);
+  }
+
+  /** Takes what a mirror knows ahead of its seals. */
+  public EarlyFrame.Outlet earlyOutlet() {
+    return early;
   }
 
   /** Ends every fault. */

@@ -11,6 +11,7 @@ import tidemark.core.Metrics;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.feed.FeedMessage.Answer;
+import tidemark.feed.FeedMessage.Early;
 import tidemark.feed.FeedMessage.Fetch;
 import tidemark.feed.FeedMessage.JoinRequest;
 import tidemark.feed.FeedMessage.Joined;
@@ -330,6 +331,14 @@ public final class SiteFeed implements Feed, SiteRelay {
         }
         if (log != null) {
           log.onPiece(piece);
+        }
+      }
+      case Early early -> {
+        if (log != null
+            && joinCause == null
+            && early.epoch().equals(log.branch().epochs().current())) {
+          membership.children().forEach(child -> outbox.sendLive(child, bytes));
+          Objects.requireNonNull(listener).onEarly(early.frame());
         }
       }
       case NoPiece refusal -> {

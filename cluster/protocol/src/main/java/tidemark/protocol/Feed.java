@@ -3,6 +3,7 @@ package tidemark.protocol;
 import java.util.List;
 import java.util.UUID;
 import tidemark.core.Reply;
+import tidemark.log.EarlyFrame;
 import tidemark.log.Frame;
 import tidemark.net.Peer;
 import tidemark.origin.History;
@@ -23,6 +24,9 @@ public interface Feed extends HomeRoute {
 
     /** The next frame, which starts exactly where the last one, or the join, ended. */
     void onFrame(Frame frame);
+
+    /** It may overlap earlier ones and the frames, or leave a gap. */
+    default void onEarly(EarlyFrame frame) {}
 
     /** Rows that frames already given had withheld, in the form of {@link Frame#only}. */
     void onRepair(Frame repair);

@@ -74,6 +74,21 @@ public final class LogPoint {
         .unchangedThrough(scanned.size(), scanned::get, filters, afterTs, 0, Integer.MAX_VALUE);
   }
 
+  /** Whether what was read at one timestamp is known to be the same at a later one. */
+  boolean leavesAlone(List<Scanned> scanned, ScanFilters filters, long afterTs, long throughTs) {
+    List<Scanned> suspects = suspectsAmong(scanned, afterTs);
+    return suspects.isEmpty()
+        || new LogCheck(this)
+                .unchangedThrough(
+                    suspects.size(),
+                    suspects::get,
+                    filters,
+                    afterTs,
+                    throughTs,
+                    MAX_STEPS_FOR_A_PART)
+            >= throughTs;
+  }
+
   /** No earlier than the last time that anything but rows may have changed in PostgreSQL. */
   public long redefinedTs() {
     return Math.max(touchedTs(Touch.SOME_TABLES), widelyRedefinedTs());

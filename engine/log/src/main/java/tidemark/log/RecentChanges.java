@@ -82,13 +82,22 @@ public final class RecentChanges {
   private Clock clock = Clock.NONE;
 
   public RecentChanges(long startTs, long budgetBytes) {
+    this(startTs, budgetBytes, budgetBytes / 8);
+  }
+
+  /** A result's ranges can have a {@link Watch} in one log only, so a second log keeps none. */
+  static RecentChanges unwatched(long budgetBytes) {
+    return new RecentChanges(0, budgetBytes, 0);
+  }
+
+  private RecentChanges(long startTs, long budgetBytes, long watchBytes) {
     this.startTs = startTs;
     this.closedTs = startTs;
     int groupCount = Integer.highestOneBit(Math.clamp(budgetBytes / 128, 16, 1 << 20));
     this.groups = new ChainHeads(groupCount);
     this.arenaBytes = budgetBytes - 16L * groupCount;
     this.arena = new ChangeArena(arenaBytes);
-    this.suspects = new Suspects(groups, arena, budgetBytes / 8);
+    this.suspects = new Suspects(groups, arena, watchBytes);
   }
 
   /** Lets it reach further back, with so much beyond its budget, until this is called again. */

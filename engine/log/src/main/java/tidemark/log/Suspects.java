@@ -60,7 +60,8 @@ final class Suspects {
    * The positions of the ranges that a row change after one timestamp, up to another, may be in.
    */
   int[] among(ReadRanges ranges, long afterTs, long closedTs) {
-    Watch watch = ranges.size() < MIN_WATCHED_RANGES ? null : watchOf(ranges, closedTs);
+    Watch watch =
+        ranges.size() < MIN_WATCHED_RANGES || budgetBytes == 0 ? null : watchOf(ranges, closedTs);
     int[] suspects = watch == null ? null : noted(watch, ranges, afterTs, closedTs);
     if (suspects == null) {
       suspects = stamped(ranges.entries(), afterTs);

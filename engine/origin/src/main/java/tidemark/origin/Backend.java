@@ -42,6 +42,19 @@ public interface Backend {
     return true;
   }
 
+  /**
+   * The last seal, if the early changes are whole from there up to a later token, and so show that
+   * the catalog is the same. Otherwise the token. Any thread may ask.
+   */
+  default long standInFor(long token) {
+    return token;
+  }
+
+  /** See {@link tidemark.log.EarlyLog#commitTsOf}. Any thread may ask. */
+  default long commitTsOf(int xid) {
+    return 0;
+  }
+
   /** Has the node fetch its log up to a timestamp straight from home, unless it has that. */
   default void hurryLog(long ts) {}
 
@@ -87,6 +100,11 @@ public interface Backend {
 
     /** Returns false, having sent no reply, if the read must be passed to {@link Backend#read}. */
     boolean tryRead(Read read, Reply<ReadResult> reply);
+
+    /** What to pass on in the place of the read that it has just failed to answer. */
+    default Read remainderOf(Read read) {
+      return read;
+    }
 
     /** Whether an answer that has just crossed to this thread may still be given to a client. */
     default boolean mayStillServe(ReadResult result) {

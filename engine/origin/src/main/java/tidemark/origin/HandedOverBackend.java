@@ -41,7 +41,7 @@ public final class HandedOverBackend implements Backend {
   @Override
   public void read(Read read, long waitedNanos, Reply<ReadResult> reply) {
     if (!here.tryRead(read, reply)) {
-      handOver(read, waitedNanos, reply, true);
+      handOver(here.remainderOf(read), waitedNanos, reply, true);
     }
   }
 
@@ -50,7 +50,10 @@ public final class HandedOverBackend implements Backend {
     var _ = here.tryRead(read, reply);
   }
 
-  /** It comes back at most once, since its floor may have risen by then. */
+  /**
+   * It comes back once for the early changes and once for the seal, since its floor may rise
+   * meanwhile.
+   */
   private void handOver(Read read, long waitedNanos, Reply<ReadResult> reply, boolean mayComeBack) {
     long beganNanos = clock.nowNanos() - waitedNanos;
     Reply<ReadResult> checked =
@@ -67,7 +70,9 @@ public final class HandedOverBackend implements Backend {
     Runnable tryAgain =
         () -> {
           if (!here.tryRead(read, reply)) {
-            handOver(read, clock.nowNanos() - beganNanos, reply, false);
+            Read rest = here.remainderOf(read);
+            handOver(
+                rest, clock.nowNanos() - beganNanos, reply, rest.needsSeal() && !read.needsSeal());
           }
         };
     requests.execute(
@@ -114,6 +119,16 @@ public final class HandedOverBackend implements Backend {
   @Override
   public @Nullable LogSight sight(long token, long maxStalenessNanos) {
     return backend.sight(token, maxStalenessNanos);
+  }
+
+  @Override
+  public long standInFor(long token) {
+    return backend.standInFor(token);
+  }
+
+  @Override
+  public long commitTsOf(int xid) {
+    return backend.commitTsOf(xid);
   }
 
   @Override

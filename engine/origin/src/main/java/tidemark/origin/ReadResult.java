@@ -35,6 +35,10 @@ public record ReadResult(
         rows, label, catalogVersion, source, otherHistory, scanned, throughTs, rest);
   }
 
+  public ReadResult labelled(long ts) {
+    return new ReadResult(rows, ts, catalogVersion, source, history, scanned, throughTs, rest);
+  }
+
   public ReadResult followedBy(@Nullable RowStream more) {
     return new ReadResult(rows, label, catalogVersion, source, history, scanned, throughTs, more);
   }

@@ -22,6 +22,7 @@ import tidemark.sql.planner.Plans;
 /** Takes in the log on one thread, and publishes a {@link Frontier} to all after each frame. */
 public final class LogView {
   private final RecentChanges changes;
+  private final FrameEnds ends = new FrameEnds();
   private final LongSupplier clock;
   private final ArrayDeque<RowEdits> keptEdits = new ArrayDeque<>();
   private final long maxEditBytes;
@@ -34,6 +35,7 @@ public final class LogView {
     this.changes = new RecentChanges(startTs, budgetBytes);
     this.plans = new QueryPlans(catalog, clock);
     this.maxEditBytes = budgetBytes / 2;
+    ends.add(startTs);
     this.frontier = new Frontier(changes.now(), plans);
   }
 
@@ -70,6 +72,7 @@ public final class LogView {
     }
     takeIn(run, onKeyChanges);
     changes.close(frame.closedTs());
+    ends.add(frame.closedTs());
     frontier = new Frontier(changes.now(), plans);
     return isReplaced;
   }
@@ -92,6 +95,14 @@ public final class LogView {
 
   public RecentChanges changes() {
     return changes;
+  }
+
+  /**
+   * A timestamp no lower than this at which a frame has ended, or {@code Long.MAX_VALUE}. Any
+   * thread may ask.
+   */
+  public long frameEndAtOrAfter(long ts) {
+    return ends.atOrAfter(ts);
   }
 
   /** Any thread may ask this, and the two below. */

@@ -166,7 +166,11 @@ final class DirectBackend implements Backend, HomeRoute {
                 proofSentNanos = sentNanos;
                 proof = new Floor(answer.history(), 0, answer.floorTs(), true);
               }
-              reply.succeed(answer.toResult(read.pinnedTs(), Source.HOME));
+              ReadResult result = answer.toResult(read.pinnedTs(), Source.HOME);
+              // A mirror's rows have all of a seal, and a cache would take a label inside it at its
+              // word.
+              boolean isOfSeal = read.pinnedTs() == 0 && database.catalog().origin() != null;
+              reply.succeed(isOfSeal ? result.labelled(result.throughTs()) : result);
             },
             error -> {
               if (error.is(SqlState.NEEDS_PAGES)) {

@@ -26,6 +26,7 @@ import tidemark.cli.dev.DevCommand;
       "  slow SITE PARTITION  one log partition (0 to 63) stalls on its usual path to the site",
       "  lag SITE PARTITION   that partition's records reach the site by no path",
       "  stall SITE           none of the log reaches the site, while requests still flow",
+      "  stall-seals SITE     likewise, but a mirror's early changes still reach it",
       "  release SITE         the stalled log flows again",
       "  release-to SITE TOKEN  the log reaches the site up to the token, and no further",
       "  stall-proofs SITE    the site gets no proofs of freshness, while its log still flows",

@@ -130,7 +130,9 @@ public final class Node {
     EventLoopScheduler uplink = new EventLoopScheduler("uplink");
     Network beside = network.on(uplink);
     Supplier<List<Peer>> neighbours = sampled(role::neighbours);
-    sharedTokens = uplink.call(() -> new SharedTokens(uplink, beside, role.siteRelay()));
+    sharedTokens =
+        uplink.call(
+            () -> new SharedTokens(uplink, beside, role.siteRelay(), role.backend()::commitTsOf));
     uplink.call(
         () -> {
           sharedTokens.keepGreeting();

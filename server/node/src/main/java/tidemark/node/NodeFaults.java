@@ -46,10 +46,11 @@ public record NodeFaults(
   private static void writeSite(Map.Entry<String, FeedFault> site, ByteWriter out) {
     FeedFault fault = site.getValue();
     out.string(site.getKey()).int64(fault.slow()).int64(fault.lagging());
-    out.int64(fault.stalledAfterTs()).bool(fault.unproved());
+    out.int64(fault.stalledAfterTs()).bool(fault.early()).bool(fault.unproved());
   }
 
   private static Map.Entry<String, FeedFault> readSite(ByteReader in) {
-    return Map.entry(in.string(), new FeedFault(in.int64(), in.int64(), in.int64(), in.bool()));
+    return Map.entry(
+        in.string(), new FeedFault(in.int64(), in.int64(), in.int64(), in.bool(), in.bool()));
   }
 }

@@ -272,6 +272,9 @@ public final class ReplicaRole {
       if (store instanceof DiskDatabase database) {
         feed.watchForSetBack(database::standAsideAsSetBack);
       }
+      if (mirror != null) {
+        mirror.sendEarlyTo(feed.earlyOutlet());
+      }
       listing = wiring.network().listing();
       server =
           new HomeServer(

@@ -29,6 +29,7 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.disk.DiskSettings;
 import tidemark.disk.DiskTier;
+import tidemark.log.EarlyFrame;
 import tidemark.log.Frame;
 import tidemark.net.Network;
 import tidemark.net.Peer;
@@ -68,6 +69,11 @@ public final class CacheNode implements Backend {
   private final Neighbours neighbours;
   private final HomeClient home;
   private final LogWait logWait;
+
+  /** For what the early changes may answer as well as the log. */
+  private final LogWait earlyWait;
+
+  private final EarlyPassing passing;
   private final Activity activity;
   private final Resolver resolver;
   private final Practice practice;
@@ -94,6 +100,8 @@ public final class CacheNode implements Backend {
         new Neighbours(scheduler, network, placement, feed::branch, feed::hasFreshProof, random);
     this.home = new HomeClient(scheduler, network, feed, placement::size, random);
     this.logWait = new LogWait(scheduler, feed);
+    this.earlyWait = new LogWait(scheduler, feed);
+    this.passing = new EarlyPassing(metrics);
     this.activity = new Activity(metrics);
     DiskTier disk =
         diskSettings == null || !settings.holdRows()
@@ -113,6 +121,11 @@ public final class CacheNode implements Backend {
     gauge(
         metrics, "tidemark_result_bytes", "Memory that results take", held -> held.results.bytes());
     gauge(metrics, "tidemark_held_bytes", "Memory that held rows take", held -> held.rows.bytes());
+    gauge(
+        metrics,
+        "tidemark_early_watermark",
+        "How far the early changes have come",
+        held -> (double) held.early.closedTs());
     gauge(
         metrics,
         "tidemark_held_holes",
@@ -178,10 +191,27 @@ public final class CacheNode implements Backend {
   }
 
   private void admit(ClientSink sink) {
-    Demand demand = entrance.admit(holdings, sink.read, sink.arrivalNanos, sink.waitedNanos, sink);
+    Holdings held = holdings;
+    if (held != null
+        && !sink.hasWaited
+        && EarlyPassing.awaitsChanges(held, sink.read)
+        && earlyWait.park(sink.read.token(), () -> resume(sink))) {
+      return;
+    }
+    Demand demand =
+        entrance.admit(held, sink.lower(held), sink.arrivalNanos, sink.waitedNanos, sink);
     if (demand != null) {
+      demand.hasWaitedForLog = sink.hasWaited;
       sink.request = demand.toRequest();
       resolver.resolve(demand);
+    }
+  }
+
+  private void resume(ClientSink sink) {
+    Holdings held = holdings;
+    sink.hasWaited = held == null || EarlyPassing.awaitsChanges(held, sink.read);
+    if (sink.hasWaited || !sink.handBack()) {
+      admit(sink);
     }
   }
 
@@ -253,6 +283,18 @@ public final class CacheNode implements Backend {
     Frontier frontier = held.log.frontier();
     return new LogSight(
         held.history.id(), frontier.point(), frontier.catalog(), floor.ts(), floor.proved());
+  }
+
+  @Override
+  public long standInFor(long token) {
+    Holdings held = holdings;
+    return held == null ? token : EarlyPassing.standInFor(held, token);
+  }
+
+  @Override
+  public long commitTsOf(int xid) {
+    Holdings held = holdings;
+    return held == null ? 0 : held.early.commitTsOf(xid);
   }
 
   @Override
@@ -359,6 +401,9 @@ public final class CacheNode implements Backend {
     private final Arrivals arrivals = new Arrivals(scheduler::nowNanos, feed::freshnessFloor);
     private int count;
 
+    /** Null unless the early changes have met the last read. */
+    private @Nullable Read touched;
+
     Loop(LoopReads reads) {
       this.reads = reads;
     }
@@ -370,39 +415,49 @@ public final class CacheNode implements Backend {
 
     @Override
     public boolean tryRead(Read read, Reply<ReadResult> reply) {
+      touched = null;
       Holdings held = holdings;
       if (held == null) {
         return false;
       }
       long arrivalNanos = arrivals.arrivalNanosOf(read.call());
       LabellingSink sink = new LabellingSink(read, reply);
-      if (meetsOwnWrites(held, read, arrivalNanos, sink)) {
+      Read lowered = sink.lower(held);
+      if (meetsOwnWrites(held, lowered, arrivalNanos, reply)) {
         return true;
       }
-      Demand demand = entrance.admit(held, read, arrivalNanos, 0, sink, arrivals);
+      Demand demand = entrance.admit(held, lowered, arrivalNanos, 0, sink, arrivals);
       if (demand == null || (demand.floor.proved() && reads.answer(held, demand))) {
         practice.onRead(read.call(), ++count);
-        return true;
+        touched = sink.needsSeal() ? sink.read : null;
+        return touched == null;
       }
       boolean refused = gate.refuses(demand.floor, held.log.frontier().ts(), scheduler.nowNanos());
       if (refused) {
-        sink.fail(CatchUpGate.refusal());
+        sink.report(CatchUpGate.refusal());
       }
       return refused;
     }
 
     /** A read of its own transaction's rows need not wait for the log before it is passed on. */
-    private boolean meetsOwnWrites(Holdings held, Read read, long arrivalNanos, Demand.Sink sink) {
+    private boolean meetsOwnWrites(
+        Holdings held, Read read, long arrivalNanos, Reply<ReadResult> reply) {
       if (read.own().isEmpty() || held.log.frontier().ts() >= read.token()) {
         return false;
       }
       Read now = new Read(read.call(), 0, Read.MAX_STALENESS_NANOS, 0).beside(read.own());
+      Demand.Sink sink = new LabellingSink(now, reply);
       Demand demand = entrance.admit(held, now, arrivalNanos, 0, sink, arrivals);
       if (demand != null && reads.meetsNow(read.own(), held, demand)) {
         sink.fail(OwnWrites.met());
         return true;
       }
       return demand == null;
+    }
+
+    @Override
+    public Read remainderOf(Read read) {
+      return touched == null ? read : touched;
     }
 
     @Override
@@ -413,31 +468,76 @@ public final class CacheNode implements Backend {
 
   /** Labels an answer for a client. */
   private class LabellingSink implements Demand.Sink {
-    final Read read;
     final Reply<ReadResult> reply;
+    Read read;
+
+    /** The timestamp at which the read runs in the place of its token, or 0. */
+    private long loweredTs;
+
+    private boolean needsSeal;
 
     LabellingSink(Read read, Reply<ReadResult> reply) {
       this.read = read;
       this.reply = reply;
     }
 
-    @Override
-    public void deliver(HomeRead.Answer answer, Source source) {
-      Holdings held = holdings;
-      if (!read.own().isEmpty()
-          && (held == null
-              || OwnWritesCheck.mayAffect(read.own(), read.call(), answer.fill(), held))) {
-        fail(OwnWrites.met());
-        return;
-      }
-      entrance.onAnswer(source);
-      reply.succeed(answer.toResult(read.pinnedTs(), source));
+    /** The read as it is to be run. */
+    Read lower(@Nullable Holdings held) {
+      long ts =
+          held != null && EarlyPassing.mayPass(read)
+              ? EarlyPassing.standInFor(held, read.token())
+              : read.token();
+      loweredTs = ts < read.token() ? ts : 0;
+      return loweredTs == 0 ? read : read.asOf(loweredTs);
+    }
+
+    /** Whether it was run below its token in vain, and so has had no reply. */
+    boolean needsSeal() {
+      return needsSeal;
+    }
+
+    void onNeedingSeal() {
+      needsSeal = true;
+      read = read.needingSeal();
     }
 
     @Override
+    public void deliver(HomeRead.Answer answer, Source source) {
+      Holdings held = holdings;
+      boolean isEarly = loweredTs != 0 && answer.fill().throughTs() < read.token();
+      if (isEarly && (held == null || !passing.carries(held, read, answer))) {
+        onNeedingSeal();
+      } else if (!read.own().isEmpty()
+          && (held == null
+              || OwnWritesCheck.mayAffect(read.own(), read.call(), answer.fill(), held))) {
+        report(OwnWrites.met());
+      } else {
+        entrance.onAnswer(source);
+        ReadResult result = answer.toResult(read.pinnedTs(), source);
+        reply.succeed(
+            isEarly
+                ? result.labelled(read.token())
+                : EarlyPassing.labelledWithSeal(held, read, result));
+      }
+    }
+
+    /** A query may fail on rows that a write below its token has mended. */
+    @Override
     public void fail(SqlException error) {
+      if (loweredTs == 0 || error.state().equals(SqlState.OVERLOADED)) {
+        report(error);
+      } else {
+        onNeedingSeal();
+      }
+    }
+
+    void report(SqlException error) {
       entrance.onError(error, holdings != null && holdings.log.catalog().origin() != null);
       reply.fail(error);
+    }
+
+    boolean isLowered() {
+      return loweredTs != 0;
     }
   }
 
@@ -447,6 +547,9 @@ public final class CacheNode implements Backend {
     private final long waitedNanos;
     private final @Nullable Runnable tryAgain;
     private @Nullable HomeRead request;
+
+    /** Whether neither the early changes nor the log have come in time. */
+    private boolean hasWaited;
 
     ClientSink(
         Read read,
@@ -470,8 +573,16 @@ public final class CacheNode implements Backend {
     }
 
     @Override
+    void onNeedingSeal() {
+      super.onNeedingSeal();
+      admit(this);
+    }
+
+    @Override
     public void fail(SqlException error) {
-      if (error.is(SqlState.NEEDS_PAGES) && !read.own().isEmpty()) {
+      if (isLowered()) {
+        super.fail(error);
+      } else if (error.is(SqlState.NEEDS_PAGES) && !read.own().isEmpty()) {
         super.fail(OwnWrites.met());
       } else if (error.is(SqlState.NEEDS_PAGES)) {
         home.readInPages(
@@ -515,12 +626,21 @@ public final class CacheNode implements Backend {
       holdings = new Holdings(parts, history, ts, catalog, practice::run);
       resolver.onJoin(holdings);
       logWait.onLog(ts);
+      earlyWait.onLog(ts);
     }
 
     @Override
     public void onFrame(Frame frame) {
       Objects.requireNonNull(holdings).apply(frame);
       logWait.onLog(frame.closedTs());
+      earlyWait.onLog(EarlyPassing.reachedTs(holdings));
+    }
+
+    @Override
+    public void onEarly(EarlyFrame frame) {
+      Holdings held = Objects.requireNonNull(holdings);
+      held.early.add(frame);
+      earlyWait.onLog(EarlyPassing.reachedTs(held));
     }
 
     @Override

@@ -12,6 +12,7 @@ import tidemark.postgres.catalog.Tripwires;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.seal.SealSource;
 import tidemark.postgres.stream.Preview;
+import tidemark.postgres.stream.StreamWatcher;
 
 /**
  * What the tables are fed with during one tenure: PostgreSQL's catalog, its publication and its
@@ -22,6 +23,9 @@ public interface Feed {
   interface Stream extends SealSource, AutoCloseable {
     /** Fails if a connection that it makes in the background was refused. */
     default void awaitConnections() throws SQLException, InterruptedException {}
+
+    /** It hears of nothing that has been read already. */
+    void watch(StreamWatcher watcher);
 
     ServerCatalog readChangedCatalog() throws SQLException;
 

@@ -12,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
+import tidemark.log.EarlyFrame;
 import tidemark.postgres.accord.Claim;
 import tidemark.postgres.accord.Offsets;
 import tidemark.postgres.admin.Requirements.Lack;
@@ -66,6 +67,7 @@ final class Following implements Upstream.Follower {
   private final Demands demands;
 
   private final Offsets offsets;
+  private final EarlyFrame.Outlet earlyOutlet;
   private final ScheduledExecutorService thread;
   private volatile @Nullable Link control;
   private volatile @Nullable Tables tables;
@@ -103,7 +105,9 @@ final class Following implements Upstream.Follower {
       Feed feed,
       SlotHold hold,
       Offsets offsets,
+      EarlyFrame.Outlet earlyOutlet,
       Mirror.Counters counters) {
+    this.earlyOutlet = earlyOutlet;
     this.settings = settings;
     this.intake = intake;
     this.counters = counters;
@@ -304,10 +308,12 @@ final class Following implements Upstream.Follower {
       stream.awaitConnections();
       tables = current;
       setEmpty(false);
+      EarlyChanges early = new EarlyChanges(intake, earlyOutlet);
+      stream.watch(early);
       Sealer sealer =
           new Sealer(
               stream,
-              new StoreTarget(stream, current, intake, counters, settings),
+              new StoreTarget(stream, current, intake, early, counters, settings),
               demands,
               offset);
       fruitlessStreams++;

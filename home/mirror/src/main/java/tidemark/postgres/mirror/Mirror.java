@@ -7,6 +7,7 @@ import java.util.function.DoubleSupplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
+import tidemark.log.EarlyFrame;
 import tidemark.postgres.accord.Offsets;
 import tidemark.postgres.admin.Restores;
 import tidemark.store.intake.Intake;
@@ -28,6 +29,7 @@ public final class Mirror implements Upstream {
   private final Offsets offsets;
   private final SlotHold slot;
   private final Counters counters;
+  private volatile EarlyFrame.Outlet earlyOutlet = EarlyFrame.Outlet.NONE;
   private volatile @Nullable Following following;
   private volatile Set<Integer> idleRestores = Set.of();
 
@@ -97,10 +99,31 @@ public final class Mirror implements Upstream {
   }
 
   public Follower follow(Intake intake, Feed feed) {
-    Following started = new Following(settings, intake, feed, slot, offsets, counters);
+    Following started =
+        new Following(settings, intake, feed, slot, offsets, laterOutlet(), counters);
     following = started;
     started.start();
     return started;
+  }
+
+  /** Has each commit's changes told ahead of its seal. */
+  public void sendEarlyTo(EarlyFrame.Outlet outlet) {
+    earlyOutlet = outlet;
+  }
+
+  /** A replica may come to lead before its node has a feed. */
+  private EarlyFrame.Outlet laterOutlet() {
+    return new EarlyFrame.Outlet() {
+      @Override
+      public boolean isWanted() {
+        return earlyOutlet.isWanted();
+      }
+
+      @Override
+      public void accept(EarlyFrame frame) {
+        earlyOutlet.accept(frame);
+      }
+    };
   }
 
   /** See {@link OpeningRehearsal}. Any thread may call it. */

@@ -20,6 +20,7 @@ import tidemark.postgres.stream.Anchor;
 import tidemark.postgres.stream.ChangeStream;
 import tidemark.postgres.stream.Preview;
 import tidemark.postgres.stream.Rollbacks;
+import tidemark.postgres.stream.StreamWatcher;
 import tidemark.postgres.stream.StreamedCommit;
 
 /** A real server, through an ordinary connection, the heartbeats and the stream. */
@@ -193,6 +194,11 @@ final class ServerSource implements Feed.Stream {
       throw new SQLException("the role has lost its right to replicate");
     }
     grounds = now;
+  }
+
+  @Override
+  public void watch(StreamWatcher watcher) {
+    stream.watch(watcher);
   }
 
   @Override

@@ -29,6 +29,7 @@ final class StoreTarget implements Target {
   private final Feed.Stream source;
   private final Tables tables;
   private final Intake intake;
+  private final EarlyChanges early;
   private final Mirror.Counters counters;
   private final Machine machine;
   private final long sealBytes;
@@ -48,11 +49,13 @@ final class StoreTarget implements Target {
       Feed.Stream source,
       Tables tables,
       Intake intake,
+      EarlyChanges early,
       Mirror.Counters counters,
       MirrorSettings settings) {
     this.source = source;
     this.tables = tables;
     this.intake = intake;
+    this.early = early;
     this.counters = counters;
     machine = settings.url().machine();
     sealBytes = settings.limits().sealBytes();
@@ -162,6 +165,7 @@ final class StoreTarget implements Target {
     }
     tables.onSealed();
     walOffset = place.walOffset();
+    early.onSealed(walOffset, tables::ofLeaf);
     gatheredBytes = 0;
     forgoneSeals = 0;
     counters.seals().increment();

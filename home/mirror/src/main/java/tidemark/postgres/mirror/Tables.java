@@ -229,6 +229,11 @@ final class Tables {
     isRearranged = true;
   }
 
+  /** The table that takes the changes of a table or partition, if any does. */
+  @Nullable MirroredTable ofLeaf(long leaf) {
+    return byLeaf.get(leaf);
+  }
+
   ServerCatalog server() {
     return server;
   }

@@ -55,6 +55,7 @@ public final class ChangeStream implements AutoCloseable {
   /** By places in the WAL, the id below which every transaction had ended by then. */
   private final NavigableMap<Long, Long> endedBelow = new ConcurrentSkipListMap<>();
 
+  private volatile StreamWatcher watcher = StreamWatcher.NONE;
   private volatile boolean isDroppingSlot;
   private volatile long horizon;
   private volatile long confirmedPosition;
@@ -95,6 +96,11 @@ public final class ChangeStream implements AutoCloseable {
 
   public int serverProcess() {
     return serverProcess;
+  }
+
+  /** It hears of nothing that has been read already. */
+  public void watch(StreamWatcher newWatcher) {
+    watcher = newWatcher;
   }
 
   /** Null if no commit comes in time. */
@@ -162,6 +168,8 @@ public final class ChangeStream implements AutoCloseable {
           assembler.acceptCut(ByteBuffer.wrap(message).position(HEADER_BYTES));
         } else if (message[0] == 'w') {
           take(ByteBuffer.wrap(message).position(HEADER_BYTES));
+        } else if (message[0] == 'k') {
+          watcher.onReached(ByteBuffer.wrap(message).getLong(1));
         }
         if (isAsked || System.nanoTime() - reportedNanos > REPORT_NANOS) {
           report();
@@ -185,6 +193,7 @@ public final class ChangeStream implements AutoCloseable {
     if (commit != null) {
       commit = catalogCommits.mark(commit);
       delay.onCommit(commit.anchor().micros(), message.getLong(SENT_AT));
+      watcher.onCommit(commit);
       room.acquire(weight(commit));
       commits.add(commit);
     }

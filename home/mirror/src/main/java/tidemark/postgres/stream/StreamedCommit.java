@@ -46,4 +46,9 @@ public record StreamedCommit(
   public int xid() {
     return anchor.xid();
   }
+
+  /** Whether subtransactions' changes came ahead of the commit. See {@link Rollbacks}. */
+  public boolean mayHaveRolledBackChanges() {
+    return changes.stream().anyMatch(change -> change.subxid() != xid());
+  }
 }

@@ -1,5 +1,6 @@
 package tidemark.postgres.mirror;
 
+import tidemark.log.EarlyFrame;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
@@ -187,7 +188,9 @@ final class Home implements AutoCloseable {
     return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
-  void stop(String name) {
+  void sendEarlyTo(EarlyFrame.Outlet outlet) { running.values().forEach(node -> node.mirror.sendEarlyTo(outlet)); }
+
+void stop(String name) {
     Running node = running.remove(name);
     node.store.close();
     node.side.close();

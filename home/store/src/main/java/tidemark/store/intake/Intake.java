@@ -27,6 +27,7 @@ import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.log.Clock;
 import tidemark.log.Frame;
+import tidemark.log.RowChange;
 import tidemark.log.SchemaChange;
 import tidemark.log.Touch;
 import tidemark.sql.catalog.Catalog;
@@ -215,6 +216,12 @@ public final class Intake {
     try (Head head = new Head()) {
       return head.storedRow(table, key);
     }
+  }
+
+  /** What the log says of one row's change. Null if the rows are equal. */
+  public static @Nullable RowChange changeOf(
+      long commitTs, Table table, RowKey key, byte @Nullable [] oldRow, byte @Nullable [] newRow) {
+    return RowWrites.change(commitTs, table, key, oldRow, newRow);
   }
 
   public Head head() {

@@ -65,6 +65,7 @@ final class FaultInjector {
         changeFeed(target, was -> was.andPartitions(0, bit));
       }
       case "stall" -> changeFeed(target, was -> was.stallingAfter(0));
+      case "stall-seals" -> changeFeed(target, FeedFault::stallingSeals);
       case "release-to" -> {
         long token = token(operands.getLast());
         changeFeed(target, was -> was.stallingAfter(token));
@@ -81,7 +82,8 @@ final class FaultInjector {
     return switch (action) {
       case "kill", "stop", "start", "pause", "resume", "fill-disk", "slow-disk" -> List.of("NODE");
       case "cut" -> List.of("SITE|NODE");
-      case "add", "stall", "release", "stall-proofs", "release-proofs" -> List.of("SITE");
+      case "add", "stall", "stall-seals", "release", "stall-proofs", "release-proofs" ->
+          List.of("SITE");
       case "release-to" -> List.of("SITE", "TOKEN");
       case "slow", "lag" -> List.of("SITE", "PARTITION");
       case "heal" -> List.of();

@@ -2,25 +2,44 @@ package tidemark.frontend.uplink;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tidemark.net.FadingToken;
+import tidemark.sql.catalog.Origin;
 
 /**
  * Covers all that PostgreSQL has lately told one role. An application that knows nothing of tokens
  * writes on one connection of its pool and reads on another, before the log can have come. The
- * write ran on rows that others may just have changed, and its reply can tell of those, so no read
- * may pass it, whatever its tables. See journal/no-read-passes-a-write.md. Thread-safe.
+ * write ran on rows that others may just have changed, and its reply can tell of those, so a read
+ * of any table has to reflect it.
+ *
+ * <p>A write's token also covers others' WAL that nobody has flushed yet, which the early changes
+ * reach only later. So the position of the write's own commit takes its place once they have named
+ * that. Thread-safe.
  */
 public final class SharedToken {
+  private static final int MAX_UNPLACED = 16;
+
+  /** A write whose commit the early changes have yet to name. */
+  private record Unplaced(int xid, FadingToken token) {}
+
+  private final Queue<Unplaced> unplaced = new ConcurrentLinkedQueue<>();
+  private final IntToLongFunction commitTsOf;
   private final AtomicReference<FadingToken> ofReads = new AtomicReference<>(FadingToken.NONE);
   private final AtomicReference<FadingToken> ofAll = new AtomicReference<>(FadingToken.NONE);
   private final Consumer<Committed> neighbours;
   private final LongUnaryOperator floorOfAllRoles;
 
-  SharedToken(Consumer<Committed> neighbours, LongUnaryOperator floorOfAllRoles) {
+  SharedToken(
+      Consumer<Committed> neighbours,
+      LongUnaryOperator floorOfAllRoles,
+      IntToLongFunction commitTsOf) {
+    this.commitTsOf = commitTsOf;
     this.neighbours = neighbours;
     this.floorOfAllRoles = floorOfAllRoles;
   }
@@ -32,7 +51,15 @@ public final class SharedToken {
   }
 
   void note(Committed write, long nowNanos) {
-    onSeen(write.token(), nowNanos);
+    if (write.xid() == 0) {
+      onSeen(write.token(), nowNanos);
+    } else {
+      unplaced.add(new Unplaced(write.xid(), new FadingToken(write.token(), nowNanos)));
+      Unplaced oldest = unplaced.peek();
+      if (oldest != null && unplaced.size() > MAX_UNPLACED) {
+        place(oldest, oldest.token.ts());
+      }
+    }
     if (write.mayBeAnything()) {
       ofAll.updateAndGet(mark -> mark.raised(write.token(), nowNanos));
     }
@@ -50,7 +77,28 @@ public final class SharedToken {
 
   /** What a read has to reflect besides {@link #forAll}; 0 if nothing. */
   public long forReads(long nowNanos) {
-    return usefulTs(ofReads, nowNanos);
+    long ts = 0;
+    if (!unplaced.isEmpty()) {
+      for (Unplaced write : unplaced) {
+        long token = write.token.usefulTs(nowNanos);
+        long commitTs = commitTsOf.applyAsLong(write.xid);
+        // An earlier server's commit may have had the same id, under another offset.
+        if (commitTs != 0 && commitTs <= token && token - commitTs < Origin.LEAP / 2) {
+          place(write, commitTs);
+        } else if (token == 0) {
+          unplaced.remove(write);
+        } else {
+          ts = Math.max(ts, token);
+        }
+      }
+    }
+    return Math.max(ts, usefulTs(ofReads, nowNanos));
+  }
+
+  /** In this order, so that a reader which no longer finds the write finds its timestamp. */
+  private void place(Unplaced write, long ts) {
+    onSeen(ts, write.token.atNanos());
+    unplaced.remove(write);
   }
 
   /**

@@ -3,6 +3,7 @@ package tidemark.frontend.uplink;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.net.FadingToken;
@@ -16,12 +17,23 @@ import tidemark.net.SiteRelay;
 public final class SharedTokens {
   private final Scheduler scheduler;
   private final WriteNotices notices;
+  private final IntToLongFunction commitTsOf;
   private final Map<Role, SharedToken> tokens = new ConcurrentHashMap<>();
   private volatile @Nullable SharedToken echo;
   private volatile FadingToken floor = FadingToken.NONE;
   private volatile long loginsAlteredNanos = Long.MIN_VALUE;
 
+  /** For a node that gets no early changes. */
   public SharedTokens(Scheduler scheduler, Network network, SiteRelay site) {
+    this(scheduler, network, site, _ -> 0);
+  }
+
+  /**
+   * @param commitTsOf see {@link tidemark.origin.Backend#commitTsOf}
+   */
+  public SharedTokens(
+      Scheduler scheduler, Network network, SiteRelay site, IntToLongFunction commitTsOf) {
+    this.commitTsOf = commitTsOf;
     this.scheduler = scheduler;
     notices = new WriteNotices(scheduler, network, site, this::onNotice);
   }
@@ -38,7 +50,10 @@ public final class SharedTokens {
 
   SharedToken of(Role role) {
     return tokens.computeIfAbsent(
-        role, _ -> new SharedToken(write -> tell(role, write), nanos -> floor.usefulTs(nanos)));
+        role,
+        _ ->
+            new SharedToken(
+                write -> tell(role, write), nanos -> floor.usefulTs(nanos), commitTsOf));
   }
 
   /** Has a rehearsal's token note the writes of all roles at other nodes, or null for no more. */

@@ -65,7 +65,7 @@ class SharedTokensTest {
   void aBatchKeepsEachRolesHighestTokenAndAnyChangeOfSchemaOrLogins() {
     start(3);
     write(0, REPORTS, Committed.ofRows(5));
-    write(0, APP, new Committed(7, true, true));
+    write(0, APP, new Committed(7, 0, true, true));
     write(0, APP, Committed.ofRows(9));
     write(0, REPORTS, Committed.ofRows(8));
 

@@ -10,6 +10,7 @@ import tidemark.core.KeyRange;
 import tidemark.core.Scheduler;
 import tidemark.disk.DiskTier;
 import tidemark.disk.ReadAhead;
+import tidemark.log.EarlyLog;
 import tidemark.log.Frame;
 import tidemark.log.KeyChange;
 import tidemark.log.LogRecord;
@@ -51,6 +52,7 @@ public final class Holdings {
   public final long recoveredTs;
 
   public final LogView log;
+  public final EarlyLog early;
   public final ResultStore results;
   public final HeldRows rows;
   public final HoldingPlan plan;
@@ -89,6 +91,7 @@ public final class Holdings {
     this.branch = parts.route().branch();
     this.recoveredTs = ts;
     this.log = new LogView(ts, catalog, settings.logBytes(), parts.scheduler()::nowNanos);
+    this.early = new EarlyLog(ts);
     this.results = new ResultStore(settings.resultBytes(0));
     this.rows = new HeldRows(log.changes());
     this.plan = new HoldingPlan(parts, log, rows);
@@ -184,6 +187,7 @@ public final class Holdings {
     if (log.apply(frame, rows::apply)) {
       results.clear();
     }
+    early.onSealed(frame.closedTs());
     if (log.catalog().version() != catalogVersion && parts.settings().holdRows()) {
       holdEmptyIndexes(frame);
     }

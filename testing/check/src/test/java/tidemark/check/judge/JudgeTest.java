@@ -99,14 +99,11 @@ class JudgeTest {
   }
 
   @Test
-  void inFrontOfPostgresALabelStandsForTheNextSeal() {
+  void inFrontOfPostgresALabelStandsForExactlyTheCommitsUpToIt() {
     Statement sign = Statement.of(Form.SIGN, 2);
-    assertBreaks(witnessed(18, sign).read(15, amountIs(37)).read(16, amountIs(42)));
-    assertBreaks(witnessed(18, sign).read(16, amountIs(37)), Promise.SNAPSHOT);
-    // The heartbeat at 15 may have been no seal, but not for just some of the reads.
-    assertBreaks(witnessed(18, sign).read(12, amountIs(42)));
-    assertBreaks(
-        witnessed(18, sign).read(12, amountIs(42)).read(14, amountIs(37)), Promise.SNAPSHOT);
+    assertBreaks(witnessed(18, sign).read(17, amountIs(37)).read(19, amountIs(42)));
+    assertBreaks(witnessed(18, sign).read(19, amountIs(37)), Promise.SNAPSHOT);
+    assertBreaks(witnessed(18, sign).read(17, amountIs(42)), Promise.SNAPSHOT);
   }
 
   @Test

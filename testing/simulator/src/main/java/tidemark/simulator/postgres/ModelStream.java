@@ -23,6 +23,7 @@ import tidemark.postgres.stream.Assembler;
 import tidemark.postgres.stream.Preview;
 import tidemark.postgres.stream.Rollbacks;
 import tidemark.postgres.stream.StreamLimits;
+import tidemark.postgres.stream.StreamWatcher;
 import tidemark.postgres.stream.StreamedCommit;
 import tidemark.testkit.SimNode;
 
@@ -36,7 +37,8 @@ final class ModelStream implements Feed.Stream, Server.Worker {
   private static final int LANES = 2;
   private static final int MAX_UNTAKEN = 20;
 
-  private record Arrival(Commit commit, List<Integer> catalogWriters) {}
+  /** Its assembled form is null if the server could not send it, or one before it. */
+  private record Arrival(Commit commit, @Nullable StreamedCommit assembled) {}
 
   private final Link link;
   private final OwnConnection connection;
@@ -50,6 +52,7 @@ final class ModelStream implements Feed.Stream, Server.Worker {
   private final List<Integer> catalogWriters = new ArrayList<>();
   private final ArrayDeque<Beat> beats = new ArrayDeque<>();
   private CompletableFuture<Boolean> news = new CompletableFuture<>();
+  private StreamWatcher watcher = StreamWatcher.NONE;
   private @Nullable Demands demands;
   private int nextToSend;
   private int untaken;
@@ -59,6 +62,7 @@ final class ModelStream implements Feed.Stream, Server.Worker {
   private long stirredVersion;
   private long seenVersion;
   private boolean isSending;
+  private boolean hasFailed;
   private boolean isEnded;
 
   ModelStream(Link link, Server.Slot slot, Catalogs catalogs, StreamLimits limits, long position)
@@ -107,16 +111,30 @@ final class ModelStream implements Feed.Stream, Server.Worker {
   }
 
   private void onArrival(List<Commit> commits) {
-    for (Commit each : commits) {
-      if (each.contents.catalogVersion() == each.xid) {
-        catalogWriters.add((int) each.xid);
-      }
-      if (each.mark != 0 || !each.changes.isEmpty()) {
-        arrived.add(new Arrival(each, List.copyOf(catalogWriters)));
-        catalogWriters.clear();
+    for (Commit commit : commits) {
+      if (commit.mark != 0 || !commit.changes.isEmpty()) {
+        hasFailed |= commit.isUnsendable;
+        arrived.add(new Arrival(commit, hasFailed ? null : assemble(commit)));
       }
     }
+    if (!hasFailed) {
+      watcher.onReached(commits.getLast().end());
+    }
     news.complete(true);
+  }
+
+  private StreamedCommit assemble(Commit commit) {
+    StreamedCommit assembled = null;
+    for (byte[] message : output.encode(commit)) {
+      assembled = assembler.accept(ByteBuffer.wrap(message));
+    }
+    watcher.onCommit(Objects.requireNonNull(assembled));
+    return assembled;
+  }
+
+  @Override
+  public void watch(StreamWatcher newWatcher) {
+    watcher = newWatcher;
   }
 
   private void maybeBeat(Demands asked) {
@@ -174,22 +192,16 @@ final class ModelStream implements Feed.Stream, Server.Worker {
 
   @Override
   public @Nullable StreamedCommit poll() throws SQLException, InterruptedException {
-    Arrival arrival = take(arrived);
-    if (arrival == null) {
+    Arrival next = take(arrived);
+    if (next == null) {
       return null;
     }
-    Commit commit = arrival.commit;
-    if (commit.isUnsendable) {
+    if (next.assembled == null) {
       throw new SQLException("no binary output function is available", "42883");
     }
-    horizon = commit.xid;
-    latestMicros = commit.micros;
-    StreamedCommit assembled = null;
-    for (byte[] message : output.encode(commit)) {
-      assembled = assembler.accept(ByteBuffer.wrap(message));
-    }
-    return Rollbacks.without(
-        link, Objects.requireNonNull(assembled).following(arrival.catalogWriters));
+    horizon = next.commit.xid;
+    latestMicros = next.commit.micros;
+    return Rollbacks.without(link, next.assembled);
   }
 
   @Override

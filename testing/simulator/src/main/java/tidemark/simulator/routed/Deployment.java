@@ -213,6 +213,7 @@ final class Deployment {
                   upstream,
                   located -> new Replica(node.self().name(), environment, STORE, metrics, located));
           FeedServer feed = new FeedServer(node, node, replica, metrics);
+          mirror.sendEarlyTo(feed.earlyOutlet());
           var _ = new HomeServer(node, node, replica, metrics, HomeLimits.DEFAULT, feed::hurry);
           var _ =
               new GatewayService(
@@ -290,7 +291,7 @@ final class Deployment {
     CacheSettings settings = new CacheSettings(16 << 20, Set.of(), Set.of(), true);
     CacheNode cache = new CacheNode(node, workers, network, feed, random, metrics, settings, null);
     HandedOverBackend backend = new HandedOverBackend(cache, node, node);
-    SharedTokens sharedTokens = new SharedTokens(node, node, feed);
+    SharedTokens sharedTokens = new SharedTokens(node, node, feed, cache::commitTsOf);
     Uplink uplink =
         new Uplink(
             node,

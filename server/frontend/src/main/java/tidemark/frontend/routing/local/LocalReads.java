@@ -255,6 +255,9 @@ public final class LocalReads {
     if (pin != null && !pin.equals(new Fetch.Pin(result.history(), result.label()))) {
       throw Reasons.because("the site has lost its transaction's snapshot");
     }
+    if (pin != null) {
+      snapshot.onAnswered(pin);
+    }
     if (verdict.shape.viewpoint().spansTime()) {
       relyOnSpanFrom(Objects.requireNonNull(fetch.call).nowMicros());
     }
@@ -352,7 +355,8 @@ public final class LocalReads {
       if (fetch == null || !serves(fetch, last, state.token) || fetch.token < state.token) {
         Fetch<Catalog> asked = new Fetch<>(last, state.token, state.stalenessNanos());
         last.keep(0, asked);
-        routing.backend.catalog(asked.token, asked.maxStalenessNanos, 0, asked);
+        routing.backend.catalog(
+            routing.backend.standInFor(asked.token), asked.maxStalenessNanos, 0, asked);
         fetch = asked;
       }
       if (outcomeOf(fetch) instanceof Catalog fresh) {

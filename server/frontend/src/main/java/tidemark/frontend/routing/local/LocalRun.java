@@ -255,6 +255,7 @@ public final class LocalRun extends Run<WaitingMessage> {
   public void ready() {
     if (state.status == 'I') {
       state.endTransaction(true);
+      reads.snapshot.onIdle();
       queries.mustBeAlone = false;
 
       commands.onTransactionEnd();

@@ -29,6 +29,9 @@ final class OneSnapshot {
   private long pinnedTransaction = -1;
   private long proofNanos;
 
+  /** No earlier than the end of the seal whose rows its queries have shown. */
+  private long shownTs;
+
   OneSnapshot(Backend backend, State state) {
     this.backend = backend;
     this.state = state;
@@ -86,6 +89,20 @@ final class OneSnapshot {
       pin = new Fetch.Pin(sight.history(), Math.max(sight.floorTs(), sight.closedTs()));
     }
     return pin;
+  }
+
+  /** A pin inside a seal shows all of that seal. */
+  void onAnswered(Fetch.Pin used) {
+    LogSight sight = backend.sight(0, state.stalenessNanos());
+    if (sight == null || sight.closedTs() < used.ts()) {
+      throw because("the site's log is behind");
+    }
+    shownTs = sight.closedTs();
+  }
+
+  /** The session's token may rise above the pin only now that the transaction is over. */
+  void onIdle() {
+    state.raiseToken(shownTs);
   }
 
   void requireEnded() {

@@ -80,7 +80,7 @@ final class SentWrites {
   }
 
   Committed committed(long token, Doings doings) {
-    return new Committed(token, doings.written() == null, altersLogins);
+    return new Committed(token, 0, doings.written() == null, altersLogins);
   }
 
   /**

@@ -3,6 +3,7 @@ package tidemark.e2e.postgres;
 import java.io.IOException;
 import java.sql.SQLException;
 import tidemark.harness.DevCluster;
+import tidemark.harness.Eventually;
 
 /**
  * Holds back a site's log or its proofs, so that a test makes a stale read and does not race for
@@ -35,6 +36,20 @@ final class Gate implements AutoCloseable {
     cluster.awaitLog(site, fronted.position());
     cluster.fault("stall", site);
     return this;
+  }
+
+  /** As {@link #holdLog}, but the early changes go on, if the site has lately written. */
+  Gate holdSeals() throws IOException, InterruptedException, SQLException {
+    fronted.awaitProof(site);
+    cluster.awaitLog(site, fronted.position());
+    cluster.fault("stall-seals", site);
+    return this;
+  }
+
+  void awaitEarlyChanges(long token) throws InterruptedException {
+    Eventually.expect(
+        "the early changes up to " + token,
+        () -> cluster.metric(Fronted.FAR, "tidemark_early_watermark") >= (double) token);
   }
 
   /**

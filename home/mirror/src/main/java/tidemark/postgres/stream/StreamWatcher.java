@@ -1,0 +1,19 @@
+package tidemark.postgres.stream;
+
+/** Hears of the stream as it is read, on the reader's thread. */
+public interface StreamWatcher {
+  StreamWatcher NONE =
+      new StreamWatcher() {
+        @Override
+        public void onCommit(StreamedCommit commit) {}
+
+        @Override
+        public void onReached(long position) {}
+      };
+
+  /** It is called before anyone can poll the commit. */
+  void onCommit(StreamedCommit commit);
+
+  /** Every commit that ends at or before this position has been given. */
+  void onReached(long position);
+}
