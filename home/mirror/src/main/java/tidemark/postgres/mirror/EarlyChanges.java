@@ -107,7 +107,7 @@ final class EarlyChanges implements StreamWatcher {
   @Override
   public void onCommit(StreamedCommit commit) {
     Forms current = forms;
-    if (current == null || position == 0 || !outlet.isWanted()) {
+    if (current == null || position == 0 || commit.followsCatalogChange() || !outlet.isWanted()) {
       skipTo(commit.endPosition());
       return;
     }

@@ -168,7 +168,7 @@ public final class ChangeStream implements AutoCloseable {
           assembler.acceptCut(ByteBuffer.wrap(message).position(HEADER_BYTES));
         } else if (message[0] == 'w') {
           take(ByteBuffer.wrap(message).position(HEADER_BYTES));
-        } else if (message[0] == 'k') {
+        } else if (message[0] == 'k' && !catalogCommits.arePending()) {
           watcher.onReached(ByteBuffer.wrap(message).getLong(1));
         }
         if (isAsked || System.nanoTime() - reportedNanos > REPORT_NANOS) {

@@ -14,6 +14,9 @@ public interface StreamWatcher {
   /** It is called before anyone can poll the commit. */
   void onCommit(StreamedCommit commit);
 
-  /** Every commit that ends at or before this position has been given. */
+  /**
+   * Every commit that ends at or before this position has been given, and none since the last has
+   * changed the catalog.
+   */
   void onReached(long position);
 }

@@ -1,8 +1,7 @@
 package tidemark.postgres.mirror;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import tidemark.core.KeyRange;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.sql.SQLException;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tidemark.core.KeyRange;
 import tidemark.core.Keys;
 import tidemark.log.EarlyFrame;
 import tidemark.log.LogRecord;
@@ -145,6 +145,6 @@ class EarlyFramesTest extends MirrorTest {
         reached = Math.max(reached, each.frame().closedTs());
       }
     }
-    assertTrue( reached < after, reached + " against " + after);
+    assertTrue(reached < after, reached + " against " + after);
   }
 }

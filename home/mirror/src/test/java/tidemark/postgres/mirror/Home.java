@@ -1,6 +1,5 @@
 package tidemark.postgres.mirror;
 
-import tidemark.log.EarlyFrame;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
@@ -27,6 +26,7 @@ import tidemark.core.Metrics;
 import tidemark.core.Reply;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
+import tidemark.log.EarlyFrame;
 import tidemark.net.Peer;
 import tidemark.origin.Database;
 import tidemark.origin.History;
@@ -188,9 +188,11 @@ final class Home implements AutoCloseable {
     return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
-  void sendEarlyTo(EarlyFrame.Outlet outlet) { running.values().forEach(node -> node.mirror.sendEarlyTo(outlet)); }
+  void sendEarlyTo(EarlyFrame.Outlet outlet) {
+    running.values().forEach(node -> node.mirror.sendEarlyTo(outlet));
+  }
 
-void stop(String name) {
+  void stop(String name) {
     Running node = running.remove(name);
     node.store.close();
     node.side.close();

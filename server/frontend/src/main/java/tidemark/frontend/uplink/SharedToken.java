@@ -83,10 +83,9 @@ public final class SharedToken {
         long token = write.token.usefulTs(nowNanos);
         long commitTs = commitTsOf.applyAsLong(write.xid);
         // An earlier server's commit may have had the same id, under another offset.
-        if (commitTs != 0 && commitTs <= token && token - commitTs < Origin.LEAP / 2) {
-          place(write, commitTs);
-        } else if (token == 0) {
-          unplaced.remove(write);
+        if (token == 0
+            || (commitTs != 0 && commitTs <= token && token - commitTs < Origin.LEAP / 2)) {
+          place(write, Math.min(token, commitTs));
         } else {
           ts = Math.max(ts, token);
         }

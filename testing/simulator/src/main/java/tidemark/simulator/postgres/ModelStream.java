@@ -112,12 +112,15 @@ final class ModelStream implements Feed.Stream, Server.Worker {
 
   private void onArrival(List<Commit> commits) {
     for (Commit commit : commits) {
+      if (commit.contents.catalogVersion() == commit.xid) {
+        catalogWriters.add((int) commit.xid);
+      }
       if (commit.mark != 0 || !commit.changes.isEmpty()) {
         hasFailed |= commit.isUnsendable;
         arrived.add(new Arrival(commit, hasFailed ? null : assemble(commit)));
       }
     }
-    if (!hasFailed) {
+    if (!hasFailed && catalogWriters.isEmpty()) {
       watcher.onReached(commits.getLast().end());
     }
     news.complete(true);
@@ -128,8 +131,11 @@ final class ModelStream implements Feed.Stream, Server.Worker {
     for (byte[] message : output.encode(commit)) {
       assembled = assembler.accept(ByteBuffer.wrap(message));
     }
-    watcher.onCommit(Objects.requireNonNull(assembled));
-    return assembled;
+    StreamedCommit marked =
+        Objects.requireNonNull(assembled).following(List.copyOf(catalogWriters));
+    catalogWriters.clear();
+    watcher.onCommit(marked);
+    return marked;
   }
 
   @Override

@@ -14,6 +14,7 @@ import tidemark.frontend.routing.text.Traits;
 import tidemark.frontend.uplink.Committed;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.Awaited;
+import tidemark.passthrough.wire.Coverage;
 import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
@@ -198,7 +199,7 @@ final class Settlement {
     State state = client.state;
     ownChanges.onIssued(settled.token());
     state.settledTs = Math.max(state.settledTs, settled.token());
-    share(settled.token(), settled.doings(), state.replyWaitNanos);
+    shareCommit(settled.coverage(), settled.doings(), state.replyWaitNanos);
     if (deed == Deed.WRITE && !hasFailed && settled.token() != 0) {
       state.snapshot = settled.token();
     }
@@ -209,15 +210,18 @@ final class Settlement {
   }
 
   void share(long token, Doings doings) {
-    share(token, doings, 0);
+    shareCommit(Coverage.of(token), doings, 0);
   }
 
-  private void share(long token, Doings doings, long waitNanos) {
+  private void shareCommit(Coverage coverage, Doings doings, long waitNanos) {
+    long token = coverage.token();
     client.state.mayHaveWritten |= doings.mayHaveWritten();
     if (token == 0 || !doings.mayHaveWritten()) {
       shareHere(token);
     } else if (waitNanos == 0) {
-      share(writes.committed(token, doings));
+      share(writes.committed(token, doings).by(coverage.xid()));
+      // The commit follows all that its rows can tell of, and their own token would ask for more.
+      seenToken = coverage.xid() == 0 ? seenToken : 0;
     } else {
       logHold.begin(writes.committed(token, doings), waitNanos);
     }

@@ -149,7 +149,8 @@ class EarlyChangesTest {
     fronted.awaitCached(CALM);
     try (Session far = fronted.far();
         Gate gate = fronted.gate().holdSeals()) {
-      far.write("REVOKE SELECT ON calm FROM app; UPDATE job SET state = 'done' WHERE id = 1"); gate.seal();
+      far.write("REVOKE SELECT ON calm FROM app; UPDATE job SET state = 'done' WHERE id = 1");
+      gate.seal();
       assertEquals("42501", assertThrows(SQLException.class, () -> far.read(CALM)).getSQLState());
     } finally {
       fronted.direct("GRANT SELECT ON calm TO app");
