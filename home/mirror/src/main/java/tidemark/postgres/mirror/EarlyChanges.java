@@ -67,10 +67,13 @@ final class EarlyChanges implements StreamWatcher {
   private volatile @Nullable Forms forms;
 
   private final UnsealedRows unsealed = new UnsealedRows();
-  private long usedVersion;
+  private @Nullable Forms used;
 
   /** In the WAL, how far the stream had come at the last call. */
   private long position;
+
+/** The end of the last frame, or 0 after a gap. */
+private long closedTs;
 
   EarlyChanges(Intake intake, EarlyFrame.Outlet outlet) {
     this.intake = intake;
@@ -111,12 +114,10 @@ final class EarlyChanges implements StreamWatcher {
       skipTo(commit.endPosition());
       return;
     }
-    if (usedVersion != current.catalogVersion) {
-      usedVersion = current.catalogVersion;
-      unsealed.forgetThrough(position);
-    }
+    turnTo(current);
     boolean hasRows = !commit.changes().isEmpty() || !commit.spoiled().isEmpty();
-    long ts = tokenOf(commit.endPosition(), current);
+    // A seal may end with this commit, and its timestamp is then that of the commit's end.
+long ts = commit.endPosition() + current.walOffset;
     List<LogRecord> records = hasRows ? describe(commit, ts, current) : List.of();
     if (records == null) {
       skipTo(commit.endPosition());
@@ -130,29 +131,29 @@ final class EarlyChanges implements StreamWatcher {
   @Override
   public void onReached(long reached) {
     Forms current = forms;
-    // A new stream starts over from before commits that it has been asked to skip.
+    
     if (position != 0 && reached > position && current != null && outlet.isWanted()) {
-      send(reached, List.of(), List.of(), current);
+      turnTo(current); send(reached, List.of(), List.of(), current);
     }
   }
 
-  private void skipTo(long end) {
-    position = end;
+  @SuppressWarnings("ReferenceEquality") // They are replaced only when they differ.
+private void turnTo(Forms current) { if (used != current) { used = current; skipTo(position); } }
+
+private void skipTo(long end) { position = end; closedTs = 0;
     unsealed.forgetThrough(end);
   }
 
   private void send(
       long end, List<LogRecord> records, List<EarlyFrame.Commit> commits, Forms current) {
-    Frame frame = Frame.of(tokenOf(position, current), tokenOf(end, current), records);
-    position = end;
-    outlet.accept(new EarlyFrame(current.catalogVersion, frame, commits));
-  }
+    long afterTs = closedTs == 0 ? position + current.walOffset : closedTs;
+position = end;
+// The token for a position lies one beyond it.
+closedTs = end + current.walOffset + 1;
+outlet.accept(new EarlyFrame(current.catalogVersion, Frame.of(afterTs, closedTs, records), commits));
+}
 
-  private static long tokenOf(long end, Forms current) {
-    return end + current.walOffset + 1;
-  }
-
-  /** Null if it changed a table that has yet to be described, or the catalog has just changed. */
+/** Null if it changed a table that has yet to be described, or the catalog has just changed. */
   private @Nullable List<LogRecord> describe(StreamedCommit commit, long ts, Forms current) {
     Set<Long> leaves = new HashSet<>(commit.spoiled());
     commit.changes().forEach(change -> leaves.add(change.layout().table()));
