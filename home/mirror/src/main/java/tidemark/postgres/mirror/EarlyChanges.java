@@ -72,8 +72,8 @@ final class EarlyChanges implements StreamWatcher {
   /** In the WAL, how far the stream had come at the last call. */
   private long position;
 
-/** The end of the last frame, or 0 after a gap. */
-private long closedTs;
+  /** The end of the last frame, or 0 after a gap. */
+  private long closedTs;
 
   EarlyChanges(Intake intake, EarlyFrame.Outlet outlet) {
     this.intake = intake;
@@ -117,7 +117,7 @@ private long closedTs;
     turnTo(current);
     boolean hasRows = !commit.changes().isEmpty() || !commit.spoiled().isEmpty();
     // A seal may end with this commit, and its timestamp is then that of the commit's end.
-long ts = commit.endPosition() + current.walOffset;
+    long ts = commit.endPosition() + current.walOffset;
     List<LogRecord> records = hasRows ? describe(commit, ts, current) : List.of();
     if (records == null) {
       skipTo(commit.endPosition());
@@ -131,29 +131,38 @@ long ts = commit.endPosition() + current.walOffset;
   @Override
   public void onReached(long reached) {
     Forms current = forms;
-    
+
     if (position != 0 && reached > position && current != null && outlet.isWanted()) {
-      turnTo(current); send(reached, List.of(), List.of(), current);
+      turnTo(current);
+      send(reached, List.of(), List.of(), current);
     }
   }
 
   @SuppressWarnings("ReferenceEquality") // They are replaced only when they differ.
-private void turnTo(Forms current) { if (used != current) { used = current; skipTo(position); } }
+  private void turnTo(Forms current) {
+    if (used != current) {
+      used = current;
+      skipTo(position);
+    }
+  }
 
-private void skipTo(long end) { position = end; closedTs = 0;
+  private void skipTo(long end) {
+    position = end;
+    closedTs = 0;
     unsealed.forgetThrough(end);
   }
 
   private void send(
       long end, List<LogRecord> records, List<EarlyFrame.Commit> commits, Forms current) {
     long afterTs = closedTs == 0 ? position + current.walOffset : closedTs;
-position = end;
-// The token for a position lies one beyond it.
-closedTs = end + current.walOffset + 1;
-outlet.accept(new EarlyFrame(current.catalogVersion, Frame.of(afterTs, closedTs, records), commits));
-}
+    position = end;
+    // The token for a position lies one beyond it.
+    closedTs = end + current.walOffset + 1;
+    outlet.accept(
+        new EarlyFrame(current.catalogVersion, Frame.of(afterTs, closedTs, records), commits));
+  }
 
-/** Null if it changed a table that has yet to be described, or the catalog has just changed. */
+  /** Null if it changed a table that has yet to be described, or the catalog has just changed. */
   private @Nullable List<LogRecord> describe(StreamedCommit commit, long ts, Forms current) {
     Set<Long> leaves = new HashSet<>(commit.spoiled());
     commit.changes().forEach(change -> leaves.add(change.layout().table()));
