@@ -17,3 +17,7 @@ watch's older connection showed the shared one.
 its run, and two real servers share one only if they start in the same microsecond or a machine's memory is cloned.
 
 **Test.** `RoutedRunTest.noReadComesFromAPrimaryThatHasBeenReplaced` has the three seeds, which failed before.
+
+**A planted bug had gone stale.** `postgres-old-primary-used` broke the comparison of timelines, and 600 seeds showed no
+read from a former primary, since a seat now goes by its count of successions first. It only seemed caught, by a seed that
+fails without it too. It now lets any running primary pass for the one with the seat, which seed 98 is the first to show.
