@@ -48,7 +48,28 @@ Each class logs its wait, its time, and the longest that a thread of its JVM wok
 
 `@SharesCluster` heals the cluster before each test, and waits until the pool has lent nothing, a statement has passed through, and the far site has the log up to that statement's token. Home reads the catalog before it gives a token, so no new signal was needed.
 
-[The new check of stale saves](stale-saves-by-log-and-probe.md) brought a race of its own. A read counts as having missed the commits of the next few milliseconds. So a test that reads a row, at once changes it directly, and then updates it through the site may rightly get `40001`. `CollisionsTest` did so in its set-up. `closeReads` has home give the site a position first, and the barrier calls it too.
+[The new check of stale saves](stale-saves-by-log-and-probe.md) brought a race of its own. A read counts as having missed the commits of the next few milliseconds. So a test that reads a row, at once changes it directly, and then updates it through the site may rightly get `40001`. `CollisionsTest` did so in its set-up. `closeReads` waits until the site can judge every earlier read.
+
+### A wait that waited for nothing
+
+Five whole runs in a row then failed, each in one test of about 1,750. The last was `CollisionsTest.aWriteIsFoundWhereAnotherHasJustMovedItsRow`, whose read lacked its role's own write. That looks like a wrong answer, and we first read the shared token and the check of a transaction's own writes. Both were sound. The test threw away the reply to its `UPDATE`. With that reply checked, 73 of 200 rounds on busy cores got `53000`, so the read was right: nothing had been written.
+
+`closeReads` was meant to wait for a proof from after the call. It lowered its staleness bound, ran `SELECT lower('A')`, and waited for `tidemark.source` to be `node`. But a query of no table leaves that label alone, and a new session starts with `node`. So the wait ended at its first try, and took only as long as a login and a trip for the catalog. Home is probed every 50 ms, which was mostly soon enough. When it was not, the next proof lay beyond the held log, the read could never be judged, and the write gave up after 2 s. This also explains why [32 of 80 migrations](stale-saves-by-log-and-probe.md) still counted as missed after that wait.
+
+| Option | Verdict |
+|---|---|
+| Read a table under the lowered bound | That read is itself open, and the helper knows no table. It cannot end while the log is held. |
+| Send a write, whose position bounds all earlier reads | It rests on a shortcut of the check that is under test. |
+| A gauge of the reads that are still open | It never reaches 0 beside a reader, nor while the log is held. |
+| **A gauge of the newest proof's age** | Chosen. It is the very event, it works behind a gate, and an operator wants it too. |
+
+`awaitProof` polls that gauge. `Gate.holdLog` and the barrier call it, so a test cannot forget it, and the 19 places that stalled a `Fronted`'s log by the bare fault now use the gate. The same test then passed 100 rounds of 100.
+
+The lesson is to see a new wait fail before trusting it. This one had been rewritten once already, had not helped, and was kept.
+
+### Looking for the rest of that kind
+
+A race of one in a thousand does not show in a few runs, so we widened its window with a patch that was never committed. Home put off each probe by 120 ms, so that a read stayed open about four times as long. Each cache put off each piece of the log by 40 ms. And the raw client printed every `40001` and `53000` with the line of the test that got it, which shows those that a test swallows.
 
 ## Waiting
 

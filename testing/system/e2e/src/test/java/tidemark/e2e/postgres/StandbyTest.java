@@ -678,7 +678,7 @@ class StandbyTest {
 
   @Test
   void aStandbyThatLagsIsPassedByForATokenAndThenForAll() throws Exception {
-    run(standby, "SELECT pg_wal_replay_pause()");
+    pauseReplay(standby);
     try {
       ours.run(MOVE);
       expectFromHome();
@@ -875,7 +875,7 @@ class StandbyTest {
         "a stale read from the standby",
         () -> {
           awaitStandby();
-          run(standby, "SELECT pg_wal_replay_pause(), pg_sleep(0.1)");
+          pauseReplay(standby);
           try {
             fronted.direct(MOVE);
             String stale = value("BEGIN;" + read);
@@ -938,7 +938,7 @@ class StandbyTest {
     connectAs("web");
     awaitStandby();
     beginOnStandby("SELECT sum FROM left_out_sum");
-    run(standby, "SELECT pg_wal_replay_pause(), pg_sleep(0.1)");
+    pauseReplay(standby);
     try {
       fronted.direct("REVOKE SELECT (sum) ON left_out_sum FROM web");
       Thread.sleep(2_100);
@@ -1152,6 +1152,14 @@ class StandbyTest {
       assertEquals("", run(server, "LOAD 'pg_trgm'", "ALTER SYSTEM " + change));
     }
     run(server, "SELECT pg_reload_conf(), pg_sleep(0.1)");
+  }
+
+  /** PostgreSQL's own function only asks for the pause. */
+  static void pauseReplay(Postgres server) throws InterruptedException {
+    run(server, "SELECT pg_wal_replay_pause()");
+    Eventually.expect(
+        "the standby to pause",
+        () -> run(server, "SELECT pg_get_wal_replay_pause_state()").equals("paused"));
   }
 
   /** As the superuser. Gives the values of the last. */
