@@ -233,6 +233,7 @@ final class RawClient implements AutoCloseable {
       status = reply.status();
     } else if (type == 'E') {
       lastError = reply.field('S') + " " + reply.field('C') + " " + reply.field('M');
+      RawErrors.note(lastError);
     }
     return reply;
   }

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
  */
 @Target(ElementType.TYPE)
 @Retention(RetentionPolicy.RUNTIME)
-@ExtendWith(SharesCluster.Barrier.class)
+@ExtendWith({SharesCluster.Barrier.class, RawErrors.class})
 @interface SharesCluster {
   final class Barrier implements BeforeEachCallback {
     @Override
