@@ -180,6 +180,9 @@ public final class FeedServer {
     switch (message) {
       case Probe probe -> {
         long arrivalMicros = scheduler.wallMicros();
+        if (leads()) {
+          leases.extend(from);
+        }
         maybeStreamUnproved(from, probe, history);
         prove(closedTs -> answer(from, probe, closedTs, arrivalMicros));
       }
@@ -261,12 +264,16 @@ public final class FeedServer {
    */
   private void maybeStreamUnproved(Peer relay, Probe probe, History history) {
     if (bytesSinceProof > UNPROVED_BYTES
-        && outbox.self().name().equals(database.leader())
+        && leads()
         && !database.isListening()
         && history.epochs().has(probe.epoch(), probe.positionTs())
         && !hasSeenAnotherRun(probe, history.epochs(), database.closedTs())) {
       stream(relay, probe, history);
     }
+  }
+
+  private boolean leads() {
+    return outbox.self().name().equals(database.leader());
   }
 
   private void stream(Peer relay, Probe probe, History history) {

@@ -38,6 +38,15 @@ final class Leases {
     return earlier == null || !earlier.streaming;
   }
 
+  /** Keeps up the stream of a relay that has probed, however long its answer takes. */
+  void extend(Peer relay) {
+    expire();
+    Lease lease = byName.get(relay.name());
+    if (lease != null && lease.streaming && lease.relay.equals(relay)) {
+      grant(relay, lease.followers, true);
+    }
+  }
+
   /** The relay that a cache should follow: the first to ask, if its site has none. */
   Peer appoint(Peer asker, String suspect) {
     for (Peer relay : rivals(asker)) {

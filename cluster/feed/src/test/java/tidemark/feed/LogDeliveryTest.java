@@ -268,6 +268,19 @@ class LogDeliveryTest {
   }
 
   @Test
+  void aRelayKeepsItsStreamWhileItsProbesGoUnanswered() {
+    Scene scene = Scene.of(2);
+    scene.world.runFor(SECONDS / 2);
+    double fetched = sentBytes(scene, "catch_up");
+    scene.home.isCatchingUp = true;
+    scene.world.runFor(1_500 * MILLIS);
+    long watermark = scene.relay().feed.watermark();
+    scene.world.runFor(200 * MILLIS);
+    assertTrue(scene.relay().feed.watermark() > watermark);
+    assertEquals(fetched, sentBytes(scene, "catch_up"));
+  }
+
+  @Test
   void aRestoreMakesEveryNodeJoinTheNewHistoryThoughItsTimestampsAreLower() {
     Scene scene = Scene.of(3);
     scene.world.links().setWeather(Weather.CALM, new Weather(0, 0, 0.5, SECONDS));
