@@ -136,7 +136,15 @@ public final class Election implements ReplicatedLog {
   public static void turnAway(Network network) {
     byte[] answer =
         new Message.Standing(
-                0, Stage.CLOSED, Point.START, false, false, List.of(), List.of(), Source.BUILT_IN)
+                0,
+                Stage.CLOSED,
+                Point.START,
+                false,
+                false,
+                0,
+                List.of(),
+                List.of(),
+                Source.BUILT_IN)
             .encode();
     network.listen(
         Network.Service.MIRROR,
@@ -406,6 +414,7 @@ public final class Election implements ReplicatedLog {
         log.released(),
         role instanceof Candidacy candidacy && candidacy.wasInStep(),
         isWell && log.lagTicks() < STALLED_TICKS,
+        peers.ownPatienceTicks(),
         peers.heardNames(),
         role instanceof Lead lead ? lead.followers() : List.of(),
         source);

@@ -21,8 +21,8 @@ final class Lead implements Role {
   /** A follower that owes a receipt for so long is left behind. */
   private static final int RECEIPT_TICKS = 6;
 
-  /** By then a silent majority that has chosen another leader has taken the slot. */
-  private static final int DOUBT_TICKS = 3 * Peers.TICKS_A_SECOND / 2;
+  /** So long after its patience has ended, a majority with another leader has taken the slot. */
+  private static final int TAKEOVER_TICKS = 18;
 
   private static final int SEIZING_TICKS = 2 * Peers.TICKS_A_SECOND;
   private static final int UNFIT_TICKS = 2 * Peers.TICKS_A_SECOND;
@@ -140,7 +140,7 @@ final class Lead implements Role {
     if (holder == SlotSight.Holder.ANOTHER && !peers.hasMajority() && !isSeizing()) {
       return "another node has the slot";
     }
-    boolean isDoubtOver = peers.isMajority(late(DOUBT_TICKS).size());
+    boolean isDoubtOver = peers.isMajority(late(peers.patienceTicks() + TAKEOVER_TICKS).size());
     if (isDoubtOver && holder != SlotSight.Holder.THIS_NODE && !peers.hasMajority()) {
       return "it has neither the slot nor word from the others";
     }

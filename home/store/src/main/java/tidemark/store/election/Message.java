@@ -33,6 +33,7 @@ sealed interface Message {
       Point point,
       boolean wasInStep,
       boolean isFit,
+      int patienceTicks,
       List<String> heard,
       List<String> followers,
       Source source)
@@ -40,7 +41,7 @@ sealed interface Message {
     @Override
     public byte[] encode() {
       ByteWriter out = new ByteWriter().int8(STANDING).int64(run).int8(stage.ordinal());
-      point.writeTo(out).bool(wasInStep).bool(isFit);
+      point.writeTo(out).bool(wasInStep).bool(isFit).varLong(patienceTicks);
       out.list(heard, (name, to) -> to.string(name)).list(followers, (name, to) -> to.string(name));
       source.writeTo(out);
       return out.toBytes();
@@ -121,6 +122,7 @@ sealed interface Message {
               Point.readFrom(in),
               in.bool(),
               in.bool(),
+              in.varInt(),
               in.list(ByteReader::string),
               in.list(ByteReader::string),
               Source.readFrom(in));

@@ -19,7 +19,6 @@ final class Peers {
   static final long TICK_NANOS = 50 * Scheduler.MILLIS;
   static final int TICKS_A_SECOND = 20;
 
-  private static final int SILENT_TICKS = 12;
   private static final int GONE_TICKS = 6 * TICKS_A_SECOND;
   private static final long NEVER = Long.MIN_VALUE / 2;
 
@@ -51,6 +50,7 @@ final class Peers {
   /** Those that have turned this newcomer away. Their silence does not put it in the right. */
   private final Map<String, Message.Standing> overrulers = new TreeMap<>();
 
+  private final Patience patience = new Patience();
   private long tick;
 
   Peers(Scheduler scheduler, Network network, Members members) {
@@ -69,7 +69,24 @@ final class Peers {
 
   void onTick() {
     tick++;
+    patience.onTick();
     contacts.keySet().removeIf(name -> !isMember(name));
+  }
+
+  /** As this node's own experience has it. */
+  int ownPatienceTicks() {
+    return patience.ticks();
+  }
+
+  /**
+   * The longest that any node has lately told of. A leader never hears its own silences, and has to
+   * know how long the others will wait for it.
+   */
+  int patienceTicks() {
+    return contacts.values().stream()
+        .filter(contact -> tick - contact.heardTick <= GONE_TICKS)
+        .mapToInt(contact -> Math.min(contact.standing.patienceTicks(), Patience.MOST_TICKS))
+        .reduce(patience.ticks(), Math::max);
   }
 
   boolean isMember(String name) {
@@ -83,6 +100,8 @@ final class Peers {
     if (contact == null || isNew) {
       contact = new Contact(standing);
       contacts.put(name, contact);
+    } else {
+      patience.onSilenceEnded(tick - contact.heardTick);
     }
     contact.standing = standing;
     contact.heardTick = tick;
@@ -114,7 +133,7 @@ final class Peers {
 
   /** Those that mirror the same database, and are in touch both ways. */
   Map<String, Message.Standing> inTouch() {
-    return where(contact -> tick - contact.answeredTick <= SILENT_TICKS);
+    return where(contact -> tick - contact.answeredTick <= patienceTicks());
   }
 
   /** Those that would mirror another database, or none, and that the record does not rule out. */
@@ -147,7 +166,7 @@ final class Peers {
 
   /** It errs towards no, since it goes by the clock. */
   boolean hasMajority() {
-    long sinceNanos = scheduler.nowNanos() - SILENT_TICKS * TICK_NANOS;
+    long sinceNanos = scheduler.nowNanos() - patienceTicks() * TICK_NANOS;
     return areAllKnown()
         && isMajority(
             1
@@ -191,7 +210,7 @@ final class Peers {
   }
 
   private boolean isHeard(Contact contact) {
-    return tick - contact.heardTick <= SILENT_TICKS;
+    return tick - contact.heardTick <= patienceTicks();
   }
 
   private Map<String, Message.Standing> where(Predicate<Contact> isWanted) {

@@ -80,6 +80,42 @@ class HomeFaultsTest {
   }
 
   @Test
+  void nodesThatHaveBeenCalmReplaceAFrozenLeaderSooner() {
+    var _ =
+        RoutedRun.run(
+            1,
+            _ -> THREE,
+            run -> {
+              run.world.runFor(20 * SECONDS);
+              play(run, Victim.LEADER, Fault.FROZEN, 550);
+            });
+  }
+
+  @Test
+  void theLeadStaysWhereItIsOnceLeadersHaveProvedToBeOnlyBusy() {
+    var _ =
+        RoutedRun.run(
+            1,
+            _ -> THREE,
+            run -> {
+              begin(run);
+              stallLeader(run);
+              Peer leader = run.deployment.leader();
+              for (int i = 0; i < 5; i++) {
+                stallLeader(run);
+                assertEquals(leader, run.deployment.leader());
+              }
+            });
+  }
+
+  private static void stallLeader(RoutedRun run) {
+    Runnable resume = strike(run, run.deployment.leader(), Fault.FROZEN);
+    run.world.runFor(800 * MILLIS);
+    resume.run();
+    run.world.runFor(3 * SECONDS);
+  }
+
+  @Test
   void aNodeIsHinderedUntilItHasCaughtUp() {
     var _ =
         RoutedRun.run(
