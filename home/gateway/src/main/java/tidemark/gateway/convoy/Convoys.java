@@ -27,6 +27,7 @@ public final class Convoys {
   private static final long AIM_NANOS = 40 * Scheduler.MILLIS;
 
   private static final long BAR_NANOS = 5 * Scheduler.SECONDS;
+  private static final double HOPE = 0.95;
   private static final int MAX_BARRED = 1_000;
   private static final String ISOLATION = "default_transaction_isolation";
   private static final Set<Effect> FORBIDDEN =
@@ -60,7 +61,11 @@ public final class Convoys {
         || !mayRide(first, graph)) {
       return false;
     }
-    int allowed = pool.queue.isLimited(need) ? limit.seats() : MAX_SEATS;
+    int allowed = pool.queue.isLimited(need) ? limit.seats(nanosPerRead) : MAX_SEATS;
+    if (allowed == 1) {
+      // Only convoys are timed, so one slow convoy must not be the last.
+      nanosPerRead *= HOPE;
+    }
     int seats = Math.min(allowed, Math.clamp((long) (AIM_NANOS / nanosPerRead), 2, MAX_SEATS));
     List<Convoy.Rider> riders = new ArrayList<>(List.of(first));
     Predicate<Pool.Borrower> mayJoin =

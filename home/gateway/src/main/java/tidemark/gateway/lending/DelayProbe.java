@@ -90,9 +90,12 @@ public final class DelayProbe implements Abandoned.Census, AutoCloseable {
     var _ = thread.scheduleWithFixedDelay(this::disconnectIfUnused, 1, 1, TimeUnit.MINUTES);
   }
 
-  /** Tells the delay on the scheduler's thread. A failure counts as a second's. */
+  /**
+   * Tells the delay on the scheduler's thread. Two failures count as a second's, since the first
+   * may be that of a connection from before a restart.
+   */
   public void measure(LongConsumer then) {
-    ask(this::time, Scheduler.SECONDS, then::accept);
+    tryToAsk(this::time, then::accept, _ -> ask(this::time, Scheduler.SECONDS, then::accept));
   }
 
   void findLockWaits(Consumer<List<Wait>> then) {

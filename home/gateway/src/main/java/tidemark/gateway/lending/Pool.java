@@ -106,7 +106,7 @@ public final class Pool {
   private final Calls calls;
   final LockWaits lockWaits;
   final Rebuffs rebuffs;
-  private final ReadLimit readLimit;
+  final ReadLimit readLimit;
 
   private final String database;
 

@@ -25,9 +25,16 @@ public final class ReadLimit {
   /** PostgreSQL is left in peace once no read has been subject to the limit for this long. */
   private static final long UNUSED_NANOS = Scheduler.SECONDS;
 
+  /** A new server's connections are being made, and its tables compared, for about so long. */
+  private static final long SETTLING_NANOS = 4 * Scheduler.SECONDS;
+
   private static final double AT_FIRST = 4;
   private static final double ALONE_UP_TO = 8;
-  private static final int MOST_SEATS_FOR_THE_WAY = 16;
+
+  /** A convoy that keeps a core for no longer than this holds up no more than one read may. */
+  private static final long BRIEF_NANOS = 2 * Scheduler.MILLIS;
+
+  private static final long LONGEST_WAY_NANOS = 16 * Scheduler.MILLIS;
 
   // These balance when one probe in ten is late, or more at a small limit.
   private static final double GROWTH = 0.03;
@@ -44,6 +51,8 @@ public final class ReadLimit {
   /** The round trip to PostgreSQL lately. */
   private long wayNanos;
 
+  private String server = "";
+  private long settledNanos = Long.MIN_VALUE;
   private long nextStartNanos;
   private boolean isProbing;
   private boolean wasReached;
@@ -63,18 +72,34 @@ public final class ReadLimit {
   }
 
   /**
-   * How many reads may go in one {@code Convoy}, which counts as one read. It keeps a core for
-   * long, which writes would wait for unless there are cores to spare.
+   * How many reads may go in one {@code Convoy}, which counts as one read. Writes would wait for
+   * one that keeps a core for long, unless there are cores to spare.
+   *
+   * @param nanosPerRead with its part of the round trip
    */
-  public int seats() {
+  public int seats(double nanosPerRead) {
     // Most of a loan is spent on the way, so a long way is no reason to get fewer reads through.
-    long forTheWay = Math.clamp(wayNanos / Scheduler.MILLIS, 1, MOST_SEATS_FOR_THE_WAY);
-    return (int) Math.max((double) forTheWay, Math.pow(limit / ALONE_UP_TO, 4));
+    long briefNanos = BRIEF_NANOS + 2 * Math.clamp(wayNanos, 0, LONGEST_WAY_NANOS);
+    double seats = Math.max((double) briefNanos / nanosPerRead, Math.pow(limit / ALONE_UP_TO, 4));
+    return (int) Math.max(1, seats);
   }
 
   /** More reads would have run but for the limit. */
   public void onReached() {
     wasReached = true;
+  }
+
+  /** Takes the name of the run of a server that has last been seen. */
+  void onServer(String seen) {
+    if (!server.isEmpty() && !server.equals(seen)) {
+      settledNanos = scheduler.nowNanos() + SETTLING_NANOS;
+    }
+    server = seen;
+  }
+
+  /** Whether PostgreSQL has only just restarted or failed over, so its pace is yet to be seen. */
+  boolean isSettling() {
+    return scheduler.nowNanos() < settledNanos;
   }
 
   boolean isMirrorLagging() {

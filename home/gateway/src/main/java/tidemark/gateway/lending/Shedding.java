@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.LongAdder;
 import tidemark.core.Metrics;
 import tidemark.core.SqlException;
 import tidemark.gateway.connection.ServerConnection;
+import tidemark.gateway.effects.Lookout;
 import tidemark.gateway.lending.Pool.Borrower;
 import tidemark.passthrough.wire.Note;
 
@@ -72,6 +73,10 @@ public final class Shedding {
   void shedOverdue() {
     long nowNanos = pool.scheduler.nowNanos();
     progress.values().removeIf(nanos -> nowNanos - nanos > WaitQueue.MAX_WAIT_NANOS);
+    Lookout.Look look = pool.watches.mirrored.lastLook();
+    if (look != null) {
+      pool.readLimit.onServer(look.server());
+    }
     pool.queue.review().forEach(this::shed);
     long bytes = 0;
     for (Borrower waiting : pool.queue.all()) {

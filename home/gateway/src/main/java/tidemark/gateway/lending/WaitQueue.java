@@ -415,7 +415,9 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
     kind.rate.step(longestNanos, nowNanos);
     boolean isFlood =
         kind.rate.isRationed(nowNanos)
-            || (kind.rate.standingNanos() > STANDING_NANOS && isLimited(need));
+            || (kind.rate.standingNanos() > STANDING_NANOS
+                && isLimited(need)
+                && !limit.isSettling());
     int left = oldestFirst.size();
     for (Map.Entry<T, Long> waiter : oldestFirst) {
       long allowedNanos = isFlood && left-- > FEW ? SHORT_WAIT_NANOS : MAX_WAIT_NANOS;

@@ -9,6 +9,8 @@ import static tidemark.core.Scheduler.SECONDS;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tidemark.testkit.SimNode;
+import tidemark.testkit.World;
 
 /** Simulates the loop in which reads that fall back keep the mirror from catching up. */
 class FallingBackTest {
@@ -27,7 +29,26 @@ class FallingBackTest {
   void readsGoInConvoysOnlyWhereThereAreCoresToSpare(int cores, boolean goTogether) {
     FallbackWorld world = new FallbackWorld(1, cores, 10 * MILLIS, true);
     world.stall(8 * SECONDS);
-    assertEquals(goTogether, world.limit.seats() > 1);
+    assertEquals(goTogether, world.limit.seats(10 * MILLIS) > 1);
+  }
+
+  @Test
+  void quickReadsShareABriefConvoyEvenOnAServerThatIsAlwaysLate() {
+    SimNode home = new World(1).start("db-1", "home");
+    ReadLimit limit = new ReadLimit(home, then -> then.accept(SECONDS), () -> 0);
+    assertEquals(40, limit.seats(MILLIS / 20.0));
+    assertEquals(1, limit.seats(10 * MILLIS));
+  }
+
+  @Test
+  void aQueueIsNotTakenForAFloodUntilANewServerHasSettled() {
+    FallbackWorld world = new FallbackWorld(1, 2, MILLIS, true);
+    world.limit.onServer("first");
+    world.stall(2 * SECONDS);
+    world.limit.onServer("second");
+    FallbackWorld.Counts settling = world.stall(2 * SECONDS);
+    assertEquals(0, settling.shedAtHome + settling.refusedAtSite);
+    assertTrue(world.stall(4 * SECONDS).refusedAtSite > 0);
   }
 
   @Test
