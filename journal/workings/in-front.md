@@ -118,13 +118,16 @@ Each stall begins with a **respite** of 4 s. In it a cache keeps only as many re
 promptly. The rest wait for a place there or for the site, and are refused only after 3 s.
 
 Reads that wait for the pool go together, as a **convoy**, if the catalog proves that they only read. They share one
-connection, one round trip and one read-only transaction. Any that fails or is slow is run again by itself.
+connection, one round trip and one read-only transaction. Any that fails or is slow is run again by itself. Under the
+limit, a convoy has as many reads as take about 2 ms, and more only where PostgreSQL has cores to spare.
+
+For 4 s after a restart or a failover, a standing queue at home does not count as a flood, so its reads wait their 3 s.
 
 ## Giving a table up
 
 | What changes the table | When it is given up | Until |
 |---|---|---|
-| One transaction | Once it has left the stream 0.9 s behind, or 1.4 s in its first two seconds; once its changes fill an eighth of the heap | The transaction ends |
+| One transaction | Once it has left the stream 0.9 s behind, or 1.4 s in its first two seconds if the table has under a million rows; once its changes fill an eighth of the heap | The transaction ends |
 | One that also alters or truncates a table, rolls a large savepoint back, or changes rows with values of several KB | At 400,000 rows | The transaction ends |
 | A run of transactions of 100 rows or more | Once they hold the stream 0.45 s behind | A second after they end, or 30 s at most |
 | Smaller transactions | Once they hold the stream 0.9 s behind, if they have risen by 250,000 rows a second. After a smaller rise, once the stream has lagged for a minute. | Likewise |

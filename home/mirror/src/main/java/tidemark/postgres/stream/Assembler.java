@@ -27,7 +27,10 @@ import tidemark.postgres.catalog.Snapshot;
  */
 @SuppressWarnings("ByteBufferBackingArray") // Each message wraps a whole array.
 public final class Assembler {
-  /** Most bulk changes end within two seconds, and a table that is shed is out for far longer. */
+  /**
+   * A bulk change of a table that is not large mostly ends within two seconds. One of a large table
+   * may go on, and the server skips its rows no faster than it writes them, so a lag would stay.
+   */
   private static final int YOUNG_WINDOWS = 13;
 
   private static final double PATIENCE_WHILE_YOUNG = 1.6;
@@ -130,7 +133,8 @@ public final class Assembler {
           .endWindow()
           .forEach(
               (table, busyWindows) -> {
-                double patience = busyWindows < YOUNG_WINDOWS ? PATIENCE_WHILE_YOUNG : 1;
+                boolean endsSoon = busyWindows < YOUNG_WINDOWS && tableRows.applyAsLong(table) == 0;
+                double patience = endsSoon ? PATIENCE_WHILE_YOUNG : 1;
                 if (backlog.nanos() > patience * limits.backlogNanos()
                     && backlog.isRunning(transaction.xid)
                     && transaction.rows(table) > rowsWorthFollowing(table)) {

@@ -49,6 +49,15 @@ class BacklogTest {
   }
 
   @Test
+  void aTransactionOnALargeTableGetsNoSuchPatience() {
+    tableRows = 2_000_000;
+    stream(2, 800, true);
+    assertEquals(Set.of(), resting);
+    stream(2, 300, true);
+    assertEquals(Set.of(TABLE), resting);
+  }
+
+  @Test
   void aLargeTableIsNotRestedUntilATransactionHasChangedManyRows() {
     tableRows = 70_000_000;
     stream(2, 3_900, true);
