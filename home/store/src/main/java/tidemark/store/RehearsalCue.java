@@ -9,7 +9,7 @@ import java.time.Duration;
  */
 final class RehearsalCue {
   static final Duration PERIOD = Duration.ofSeconds(1);
-  static final int BUSY_COMMITS = 50_000;
+  static final int BUSY_COMMITS = 1_000;
 
   /** A node that has only just caught up needs the processors for that. */
   static final int SETTLED_PERIODS = 5;

@@ -206,6 +206,7 @@ final class Following implements Upstream.Follower {
       } else {
         // Sites join at the catalog, which a store shows from its first batch, be that no seal.
         intake.confirm(_ -> {});
+        eagerTries = EAGER_TRIES;
       }
       while (!isStopped) {
         try (Link link = Link.open(settings.url())) {
@@ -354,7 +355,7 @@ final class Following implements Upstream.Follower {
    * Another database may have taken the name, while the former one lives on with our slot. One that
    * has moved beyond our last seal, or is in use, has become somebody else's.
    */
-  private void dropFormerSlot(Link link, Slot current) throws SQLException {
+  private void dropFormerSlot(Link link, Slot current) throws SQLException, InterruptedException {
     Slot former = Slot.of(link, followedDatabase);
     Slot.State state =
         followedDatabase == 0 || former.name().equals(current.name()) ? null : former.state();

@@ -2,6 +2,7 @@ package tidemark.postgres.mirror;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -24,6 +25,7 @@ import tidemark.store.state.ReplicatedLog;
 public final class SlotHold {
   private static final Logger LOG = LoggerFactory.getLogger(SlotHold.class);
   private static final Duration IDLE = Duration.ofSeconds(2);
+  private static final Duration RECEIPT_PATIENCE = Duration.ofSeconds(1);
 
   private final PostgresUrl url;
   private final String ownSuffix;
@@ -49,7 +51,8 @@ public final class SlotHold {
   }
 
   /** Leaves the slot free, or fails. Gives how it stood before. */
-  Slot.@Nullable State takeOver(Slot slot, Intake intake) throws SQLException {
+  Slot.@Nullable State takeOver(Slot slot, Intake intake)
+      throws SQLException, InterruptedException {
     Slot.State state = slot.state();
     ReplicatedLog.Claim claim = intake.replicas().claim();
     if (claim == ReplicatedLog.Claim.NONE) {
@@ -63,11 +66,22 @@ public final class SlotHold {
           "the slot %s is in use by %s. A database can have only one Tidemark cluster of each name: see --cluster"
               .formatted(slot.name(), Link.quote(state.holderName())));
     }
-    if (!isOwn(state) && claim != ReplicatedLog.Claim.OUTRIGHT) {
+    if (!isOwn(state) && (claim != ReplicatedLog.Claim.OUTRIGHT || !isStillFollowed(intake))) {
       throw new SQLException("the slot %s is in use by another home node".formatted(slot.name()));
     }
     slot.evict(state.holder());
     return state;
+  }
+
+  /**
+   * A leader that wakes from a pause first reads what the others said before they replaced it. Only
+   * their receipts for a new batch show that it may take the slot.
+   */
+  private boolean isStillFollowed(Intake intake) throws InterruptedException {
+    CompletableFuture<Long> applied = new CompletableFuture<>();
+    intake.confirm(applied::complete);
+    url.machine().await(applied, RECEIPT_PATIENCE);
+    return applied.isDone() && intake.replicas().claim() == ReplicatedLog.Claim.OUTRIGHT;
   }
 
   /** See {@link RemoteUpstream#lookAtSlot}. */

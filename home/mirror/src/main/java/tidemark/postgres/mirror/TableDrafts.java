@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -16,6 +18,7 @@ import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.postgres.stream.Change;
 import tidemark.postgres.stream.Preview;
@@ -32,6 +35,9 @@ import tidemark.store.intake.Intake;
 final class TableDrafts implements AutoCloseable {
   /** A table of which a transaction has changed fewer rows may yet be listed for the sites. */
   private static final int MIN_ROWS = 10_000;
+
+  /** A new leader needs its cores for its backlog, and for the reads that have been waiting. */
+  private static final long CATCHING_UP_NANOS = 5 * Scheduler.SECONDS;
 
   private static final AtomicBoolean IS_REHEARSED = new AtomicBoolean();
 
@@ -101,6 +107,7 @@ final class TableDrafts implements AutoCloseable {
   private final LongAdder usedDrafts;
   private final Map<Integer, Running> running = new HashMap<>();
   private final List<TableDraft> committed = new ArrayList<>();
+  private final long quietUntilNanos = System.nanoTime() + CATCHING_UP_NANOS;
 
   TableDrafts(
       Supplier<@Nullable Preview> previews,
@@ -135,7 +142,9 @@ final class TableDrafts implements AutoCloseable {
           && table.canBeDrafted()
           && !IS_REHEARSED.getAndSet(true)) {
         Table stored = table.storedTable();
-        THREADS.execute(() -> rehearse(stored));
+        long delayNanos = quietUntilNanos - System.nanoTime();
+        CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, THREADS)
+            .execute(() -> rehearse(stored));
       }
     }
   }

@@ -205,6 +205,16 @@ final class Home implements AutoCloseable {
     Wait.until("it to stop leading", () -> running.get(name).mirror.status() == null);
   }
 
+  /** The node hears and tells the other nodes nothing until the event has come. */
+  void stallElection(String name, CompletableFuture<?> until) {
+    running.get(name).side.execute(until::join);
+  }
+
+  /** Null unless that node believes that it leads. */
+  MirrorStatus statusOf(String name) {
+    return running.get(name).mirror.status();
+  }
+
   long count(String metric) {
     return counters.get("tidemark_" + metric + "_total").sum();
   }

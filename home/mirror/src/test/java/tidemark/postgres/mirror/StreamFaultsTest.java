@@ -3,8 +3,12 @@ package tidemark.postgres.mirror;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tidemark.origin.History;
+import tidemark.postgres.catalog.TableFilter;
 
 /** What the stream gets wrong, or cannot send. */
 class StreamFaultsTest extends MirrorTest {
@@ -52,6 +56,49 @@ class StreamFaultsTest extends MirrorTest {
     assertEquals(index, indexOf("t"));
     assertEquals(history, home.history());
     awaitPassedThrough("book", "isbns");
+  }
+
+  @Test
+  void aLeaderThatWakesAndHasNotHeardOfItsSuccessorLeavesItTheSlot() throws Exception {
+    makeSmallTable();
+    startHome(3, new MirrorSettings(url(), TableFilter.ALL, LIMITS));
+    assertMirrored("SELECT * FROM t ORDER BY id");
+    String sleeper = home.leader();
+    CompletableFuture<Thread> sealer = new CompletableFuture<>();
+    CompletableFuture<Boolean> woken = new CompletableFuture<>();
+    CompletableFuture<Boolean> told = new CompletableFuture<>();
+    AtomicInteger laterStreams = new AtomicInteger();
+    home.beforeStreamCall =
+        method -> {
+          if (method.equals("nextBeat") && sealer.complete(Thread.currentThread())) {
+            woken.join();
+          } else if (method.equals("awaitConnections")
+              && Thread.currentThread().equals(sealer.getNow(null))) {
+            laterStreams.incrementAndGet();
+          }
+        };
+    try {
+      sealer.join();
+      home.stallElection(sleeper, told);
+      Wait.until(
+          "another node to follow PostgreSQL",
+          () ->
+              Stream.of("db-1", "db-2", "db-3")
+                  .filter(name -> !name.equals(sleeper))
+                  .map(home::statusOf)
+                  .anyMatch(status -> status != null && status.trouble() == null));
+      woken.complete(true);
+      Wait.until(
+          "the sleeper to give up",
+          () -> {
+            MirrorStatus status = home.statusOf(sleeper);
+            return status == null || String.valueOf(status.trouble()).contains("another home node");
+          });
+      assertEquals(0, laterStreams.get());
+    } finally {
+      woken.complete(true);
+      told.complete(true);
+    }
   }
 
   @Test

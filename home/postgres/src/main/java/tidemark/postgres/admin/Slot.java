@@ -13,6 +13,7 @@ public final class Slot {
   static final int LIMIT_IN_WAL_SIZES = 8;
 
   private static final int END_MILLIS = 2_000;
+  private static final int LOOK_MILLIS = 4;
   private static final String END_OF_WAL =
       "CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_insert_lsn() END";
 
@@ -167,7 +168,15 @@ public final class Slot {
     }
   }
 
+  /** The server could wait for the process itself, but it would look only every 100 ms. */
   public void evict(int holder) throws SQLException {
-    link.one("SELECT pg_terminate_backend(?, ?::int8)", _ -> true, holder, END_MILLIS);
+    link.one("SELECT pg_terminate_backend(?)", _ -> true, holder);
+    for (int waitedMillis = 0; waitedMillis < END_MILLIS; waitedMillis += LOOK_MILLIS) {
+      State state = state();
+      if (state == null || state.holder != holder) {
+        return;
+      }
+      link.one("SELECT pg_sleep(? / 1000.0)", _ -> true, LOOK_MILLIS);
+    }
   }
 }
