@@ -1,6 +1,7 @@
 package tidemark.origin;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.sql.Call;
@@ -50,6 +51,21 @@ public interface Backend {
     return token;
   }
 
+  /**
+   * How far the log or the early changes have come; {@code Long.MAX_VALUE} if the node gets none of
+   * those. Any thread may ask.
+   */
+  default long reachedTs() {
+    return Long.MAX_VALUE;
+  }
+
+  /**
+   * Runs a task once {@link #reachedTs} is beyond a timestamp, or soon after the wait if it is not.
+   */
+  default void awaitBeyond(long ts, long waitNanos, Runnable task) {
+    task.run();
+  }
+
   /** See {@link tidemark.log.EarlyLog#commitTsOf}. Any thread may ask. */
   default long commitTsOf(int xid) {
     return 0;
@@ -75,6 +91,15 @@ public interface Backend {
   }
 
   void read(Read read, long waitedNanos, Reply<ReadResult> reply);
+
+  /**
+   * The same for a token that may turn out to be needlessly high.
+   *
+   * @param enoughTs gives, on the caller's thread, a timestamp that will do in its place
+   */
+  default void read(Read read, LongSupplier enoughTs, Reply<ReadResult> reply) {
+    read(read, 0, reply);
+  }
 
   /** The same for a caller that takes only a reply that comes before this returns. */
   default void readAtOnce(Read read, Reply<ReadResult> reply) {

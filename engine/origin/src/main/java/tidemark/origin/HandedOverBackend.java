@@ -1,7 +1,9 @@
 package tidemark.origin;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Gathering;
 import tidemark.core.Reply;
@@ -14,11 +16,30 @@ import tidemark.sql.catalog.Catalog;
  * be. Other requests and their replies cross between the two.
  */
 public final class HandedOverBackend implements Backend {
+  /**
+   * After this long the early changes are late, and a read waits for the log as it would without
+   * them.
+   */
+  private static final long EARLY_PATIENCE_NANOS = 20 * Scheduler.MILLIS;
+
+  private record Waiting(
+      Read read,
+      LongSupplier enoughTs,
+      long beganNanos,
+      long sinceNanos,
+      Reply<ReadResult> reply) {}
+
   private final Backend backend;
   private final LoopReader here;
   private final Scheduler clock;
   private final Executor requests;
   private final Executor replies;
+
+  /**
+   * They are tried again here as the early changes come, which spares the backend's thread each of
+   * them. A session has only so many reads under way.
+   */
+  private List<Waiting> awaitingEarly = new ArrayList<>();
 
   public HandedOverBackend(Backend backend, Scheduler backendLoop, Executor sessionLoop) {
     this.backend = backend;
@@ -40,8 +61,50 @@ public final class HandedOverBackend implements Backend {
 
   @Override
   public void read(Read read, long waitedNanos, Reply<ReadResult> reply) {
-    if (!here.tryRead(read, reply)) {
-      handOver(here.remainderOf(read), waitedNanos, reply, true);
+    read(read, read::token, waitedNanos, reply);
+  }
+
+  @Override
+  public void read(Read read, LongSupplier enoughTs, Reply<ReadResult> reply) {
+    read(read, enoughTs, 0, reply);
+  }
+
+  private void read(Read read, LongSupplier enoughTs, long waitedNanos, Reply<ReadResult> reply) {
+    long reachedTs = backend.reachedTs();
+    if (here.tryRead(read, reply)) {
+      return;
+    }
+    Read rest = here.remainderOf(read);
+    if (rest.mayPassEarly() && reachedTs < rest.token()) {
+      long nowNanos = clock.nowNanos();
+      awaitEarly(new Waiting(rest, enoughTs, nowNanos - waitedNanos, nowNanos, reply), reachedTs);
+    } else {
+      handOver(rest, waitedNanos, reply, true);
+    }
+  }
+
+  private void awaitEarly(Waiting read, long reachedTs) {
+    awaitingEarly.add(read);
+    if (awaitingEarly.size() == 1) {
+      requests.execute(
+          () ->
+              backend.awaitBeyond(
+                  reachedTs, EARLY_PATIENCE_NANOS, () -> replies.execute(this::retryAwaiting)));
+    }
+  }
+
+  private void retryAwaiting() {
+    List<Waiting> due = awaitingEarly;
+    awaitingEarly = new ArrayList<>();
+    long reachedTs = backend.reachedTs();
+    long nowNanos = clock.nowNanos();
+    for (Waiting each : due) {
+      Read read = each.read.asOf(Math.min(each.read.token(), each.enoughTs.getAsLong()));
+      if (reachedTs < read.token() && nowNanos - each.sinceNanos < EARLY_PATIENCE_NANOS) {
+        awaitEarly(each, reachedTs);
+      } else if (!here.tryRead(read, each.reply)) {
+        handOver(here.remainderOf(read), nowNanos - each.beganNanos, each.reply, true);
+      }
     }
   }
 
@@ -50,10 +113,7 @@ public final class HandedOverBackend implements Backend {
     var _ = here.tryRead(read, reply);
   }
 
-  /**
-   * It comes back once for the early changes and once for the seal, since its floor may rise
-   * meanwhile.
-   */
+  /** It comes back at most once, since its floor may have risen by then. */
   private void handOver(Read read, long waitedNanos, Reply<ReadResult> reply, boolean mayComeBack) {
     long beganNanos = clock.nowNanos() - waitedNanos;
     Reply<ReadResult> checked =
@@ -70,9 +130,7 @@ public final class HandedOverBackend implements Backend {
     Runnable tryAgain =
         () -> {
           if (!here.tryRead(read, reply)) {
-            Read rest = here.remainderOf(read);
-            handOver(
-                rest, clock.nowNanos() - beganNanos, reply, rest.needsSeal() && !read.needsSeal());
+            handOver(read, clock.nowNanos() - beganNanos, reply, false);
           }
         };
     requests.execute(

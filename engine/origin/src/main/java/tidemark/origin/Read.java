@@ -40,6 +40,11 @@ public record Read(
         : new Read(call, token, maxStalenessNanos, pinnedTs, schemaTs, writes, needsSeal);
   }
 
+  /** Whether early changes may show that an answer from below its token will do. */
+  public boolean mayPassEarly() {
+    return !needsSeal && pinnedTs == 0;
+  }
+
   public Read needingSeal() {
     return new Read(call, token, maxStalenessNanos, pinnedTs, schemaTs, own, true);
   }

@@ -192,26 +192,11 @@ public final class CacheNode implements Backend {
 
   private void admit(ClientSink sink) {
     Holdings held = holdings;
-    if (held != null
-        && !sink.hasWaited
-        && EarlyPassing.awaitsChanges(held, sink.read)
-        && earlyWait.park(sink.read.token(), () -> resume(sink))) {
-      return;
-    }
     Demand demand =
         entrance.admit(held, sink.lower(held), sink.arrivalNanos, sink.waitedNanos, sink);
     if (demand != null) {
-      demand.hasWaitedForLog = sink.hasWaited;
       sink.request = demand.toRequest();
       resolver.resolve(demand);
-    }
-  }
-
-  private void resume(ClientSink sink) {
-    Holdings held = holdings;
-    sink.hasWaited = held == null || EarlyPassing.awaitsChanges(held, sink.read);
-    if (sink.hasWaited || !sink.handBack()) {
-      admit(sink);
     }
   }
 
@@ -289,6 +274,21 @@ public final class CacheNode implements Backend {
   public long standInFor(long token) {
     Holdings held = holdings;
     return held == null ? token : EarlyPassing.standInFor(held, token);
+  }
+
+  @Override
+  public long reachedTs() {
+    Holdings held = holdings;
+    return held == null || held.log.catalog().origin() == null
+        ? Long.MAX_VALUE
+        : EarlyPassing.reachedTs(held);
+  }
+
+  @Override
+  public void awaitBeyond(long ts, long waitNanos, Runnable task) {
+    if (reachedTs() > ts || !earlyWait.parkFor(waitNanos, ts + 1, task)) {
+      task.run();
+    }
   }
 
   @Override
@@ -484,7 +484,7 @@ public final class CacheNode implements Backend {
     /** The read as it is to be run. */
     Read lower(@Nullable Holdings held) {
       long ts =
-          held != null && EarlyPassing.mayPass(read)
+          held != null && read.mayPassEarly()
               ? EarlyPassing.standInFor(held, read.token())
               : read.token();
       loweredTs = ts < read.token() ? ts : 0;
@@ -547,9 +547,6 @@ public final class CacheNode implements Backend {
     private final long waitedNanos;
     private final @Nullable Runnable tryAgain;
     private @Nullable HomeRead request;
-
-    /** Whether neither the early changes nor the log have come in time. */
-    private boolean hasWaited;
 
     ClientSink(
         Read read,

@@ -32,18 +32,6 @@ final class EarlyPassing {
     return Math.max(held.log.provenTs(), held.early.closedTs());
   }
 
-  static boolean mayPass(Read read) {
-    return !read.needsSeal() && read.pinnedTs() == 0;
-  }
-
-  /** Whether early changes could answer for its token, but neither they nor the log are there. */
-  static boolean awaitsChanges(Holdings held, Read read) {
-    return mayPass(read)
-        && reachedTs(held) < read.token()
-        && held.log.catalog().origin() != null
-        && !held.hasLost(read.token());
-  }
-
   /** See {@link tidemark.origin.Backend#standInFor}. */
   static long standInFor(Holdings held, long token) {
     Frontier frontier = held.log.frontier();

@@ -77,6 +77,15 @@ public final class SharedToken {
 
   /** What a read has to reflect besides {@link #forAll}; 0 if nothing. */
   public long forReads(long nowNanos) {
+    return forReads(nowNanos, /* countsLaterWrites= */ true);
+  }
+
+  /** The same for a read that had come by this time, and so need not wait for later writes. */
+  public long forReadThatCame(long cameNanos) {
+    return forReads(cameNanos, /* countsLaterWrites= */ false);
+  }
+
+  private long forReads(long nowNanos, boolean countsLaterWrites) {
     long ts = 0;
     if (!unplaced.isEmpty()) {
       for (Unplaced write : unplaced) {
@@ -86,7 +95,7 @@ public final class SharedToken {
         if (token == 0
             || (commitTs != 0 && commitTs <= token && token - commitTs < Origin.LEAP / 2)) {
           place(write, Math.min(token, commitTs));
-        } else {
+        } else if (countsLaterWrites || write.token.atNanos() - nowNanos <= 0) {
           ts = Math.max(ts, token);
         }
       }

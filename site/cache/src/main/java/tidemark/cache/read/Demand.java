@@ -50,7 +50,7 @@ public final class Demand {
   /** Whether it may still be passed to another node of the site. */
   public boolean mayHop;
 
-  public boolean hasWaitedForLog;
+  boolean hasWaitedForLog;
 
   /** How often rows have been gathered from neighbours for it. */
   int gathers;

@@ -18,6 +18,7 @@ import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.state.LatestStart;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Reasons;
+import tidemark.frontend.uplink.SharedToken;
 import tidemark.origin.LogSight;
 import tidemark.origin.OwnWrites;
 import tidemark.origin.Read;
@@ -237,7 +238,11 @@ public final class LocalReads {
       long wantedTs = Math.max(state.token, asked.sharedTs);
       Read read =
           new Read(call, wantedTs, asked.maxStalenessNanos, pinnedTs, verdict.catalogVersion);
-      routing.backend.read(read.beside(own), 0, asked);
+      long ownTs = state.token;
+      long askedNanos = routing.nowNanos();
+      SharedToken shared = client.admission.sharedToken();
+      routing.backend.read(
+          read.beside(own), () -> Math.max(ownTs, shared.forReadThatCame(askedNanos)), asked);
       fetch = asked;
     }
     fetch.isEarly &= isAhead;
