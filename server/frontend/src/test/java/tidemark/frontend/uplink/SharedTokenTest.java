@@ -1,0 +1,63 @@
+package tidemark.frontend.uplink;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tidemark.core.Scheduler;
+import tidemark.sql.catalog.Origin;
+
+/** How a write's own commit takes the place of its token. */
+class SharedTokenTest {
+  private final Map<Integer, Long> commits = new HashMap<>();
+  private final SharedToken shared =
+      new SharedToken(_ -> {}, _ -> 0, xid -> commits.getOrDefault(xid, 0L));
+
+  private void write(long token, int xid, long nowNanos) {
+    shared.share(Committed.ofRows(token).by(xid), nowNanos);
+  }
+
+  @Test
+  void theTokenStandsUntilTheEarlyChangesHaveNamedTheCommit() {
+    write(900, 7, 1);
+    assertEquals(900, shared.forReads(2));
+    commits.put(7, 800L);
+    assertEquals(800, shared.forReads(2));
+    commits.clear();
+    assertEquals(800, shared.forReads(2));
+  }
+
+  @Test
+  void aWriteThatTheStreamOmitsKeepsItsTokenBesideOneThatItNames() {
+    write(850, 6, 1);
+    write(900, 7, 1);
+    commits.put(7, 800L);
+    assertEquals(850, shared.forReads(2));
+  }
+
+  @Test
+  void anEarlierServersCommitOfTheSameIdDoesNotCount() {
+    commits.put(7, 800L);
+    write(Origin.LEAP + 700, 7, 1);
+    assertEquals(Origin.LEAP + 700, shared.forReads(2));
+  }
+
+  @Test
+  void noTokenIsLostHoweverManyWritesAreUnnamed() {
+    write(5_000, 1, 1);
+    for (int xid = 2; xid < 100; xid++) {
+      write(xid, xid, 1);
+    }
+    assertEquals(5_000, shared.forReads(2));
+    assertEquals(0, shared.forReads(4 * Scheduler.SECONDS));
+  }
+
+  @Test
+  void aWaitingReadIsHeldUpOnlyByTheWritesBeforeIt() {
+    write(900, 7, 10);
+    write(950, 8, 20);
+    assertEquals(900, shared.forReadThatCame(10));
+    assertEquals(950, shared.forReads(10));
+  }
+}
