@@ -1,6 +1,5 @@
 package tidemark.sql.catalog;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,9 +53,15 @@ public final class Catalog {
 
   /** Whether they differ in nothing but their versions. */
   public boolean hasSameContents(Catalog other) {
+    Definitions own = Definitions.of(this);
+    Definitions others = Definitions.of(other);
     return nextId == other.nextId
         && tables.equals(other.tables)
-        && Arrays.equals(withVersion(other.version).encode(), other.encode());
+        && own.roles().equals(others.roles())
+        && own.schemas().equals(others.schemas())
+        && ((origin == null || other.origin == null)
+            ? (origin == null && other.origin == null)
+            : CatalogPatch.haveSameGround(origin, other.origin));
   }
 
   /** The tables that an older catalog has just as they are here. */

@@ -196,16 +196,18 @@ public final class CatalogChange {
         && one.bypassesPolicies() == other.bypassesPolicies();
   }
 
+  @SuppressWarnings("ReferenceEquality") // A patched catalog shares most of its entries.
   private static <T> Set<String> differing(
       Map<String, T> before, Map<String, T> after, BiPredicate<T, T> isSame) {
-    Set<String> keys = new HashSet<>(before.keySet());
-    keys.addAll(after.keySet());
-    keys.removeIf(
-        key -> {
-          T one = before.get(key);
+    Set<String> keys = new HashSet<>();
+    before.forEach(
+        (key, one) -> {
           T other = after.get(key);
-          return one != null && other != null && isSame.test(one, other);
+          if (one != other && (other == null || !isSame.test(one, other))) {
+            keys.add(key);
+          }
         });
+    after.keySet().stream().filter(key -> !before.containsKey(key)).forEach(keys::add);
     return keys;
   }
 

@@ -54,7 +54,8 @@ public final class Surveyed {
                     }
                     Mirrored old = before.get(table.name());
                     boolean isSame = old != null && old.columns().equals(table.columns());
-                    return table.with(statistics.apply(table, isSame ? old : null));
+                    Mirrored now = table.with(statistics.apply(table, isSame ? old : null));
+                    return now.equals(old) ? old : now;
                   });
               schemas.put(name, schema.with(relations));
             });

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -15,20 +16,12 @@ import org.jspecify.annotations.Nullable;
 import tidemark.gateway.effects.Code.Name;
 import tidemark.gateway.effects.Code.Use;
 import tidemark.postgres.catalog.NamePatterns;
+import tidemark.postgres.catalog.RelationWatch;
 import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
 
 /** Reads a {@link CatalogGraph}. It takes no lock on any of the user's objects. */
 final class GraphReader {
-  private static final String RELATIONS =
-      """
-      WITH relations AS MATERIALIZED (SELECT oid, xmin, relname, relkind, relispartition, reltype,
-        relhastriggers, relhasrules, relhassubclass FROM pg_class
-        WHERE oid >= 16384 AND relpersistence <> 't' AND relkind IN ('r', 'p', 'v', 'm', 'f'))
-      """;
-
-  private static final String OURS = " IN (SELECT oid FROM relations)";
-
   /**
    * A parsed statement has these objects by their ids, and PostgreSQL does not parse it again when
    * their names pass to others. No tripwire tells of them, so each look hashes them too.
@@ -44,44 +37,33 @@ final class GraphReader {
       """;
 
   /**
-   * Two hashes, of which one changes with any row that the graph is read from, and a position of
-   * the WAL after those rows. The second hash is of what belongs to no relation or routine.
+   * Two hashes, which with a {@link RelationWatch} cover every row that the graph is read from, and
+   * a position of the WAL after those rows. The first is of the routines.
    */
   static final String HASH =
-      RELATIONS
-          + "SELECT %s, %s, pg_current_wal_insert_lsn()::text"
-              .formatted(
-                  hashOf(
-                      "relations",
-                      "pg_proc WHERE oid >= 16384",
-                      "pg_attribute WHERE attnum > 0 AND attrelid" + OURS,
-                      "pg_rewrite WHERE ev_class" + OURS,
-                      "pg_trigger WHERE tgrelid" + OURS,
-                      "pg_policy WHERE polrelid" + OURS,
-                      "pg_attrdef WHERE adrelid" + OURS,
-                      "pg_index WHERE indrelid" + OURS,
-                      "pg_inherits WHERE inhrelid" + OURS,
-                      "pg_constraint WHERE conrelid" + OURS,
-                      "pg_class WHERE relkind = 'S' AND relpersistence <> 't'"),
-                  hashOf(
-                      "pg_constraint WHERE conrelid = 0",
-                      "pg_namespace WHERE nspname !~ '^pg_'",
-                      "pg_type WHERE typtype IN ('d', 'e', 'r')",
-                      "pg_attribute WHERE attrelid IN (SELECT oid FROM pg_class WHERE relkind = 'c')",
-                      "pg_operator WHERE oid >= 16384",
-                      "pg_cast WHERE oid >= 16384",
-                      "pg_event_trigger",
-                      FIXED_BY_PARSING));
+      "SELECT %s AS routines, %s, pg_current_wal_insert_lsn()::text"
+          .formatted(
+              hashOf("pg_proc WHERE oid >= 16384"),
+              hashOf(
+                  "pg_constraint WHERE conrelid = 0",
+                  "pg_namespace WHERE nspname !~ '^pg_'",
+                  "pg_type WHERE typtype IN ('d', 'e', 'r')",
+                  "pg_attribute WHERE attrelid IN (SELECT oid FROM pg_class WHERE relkind = 'c')",
+                  "pg_operator WHERE oid >= 16384",
+                  "pg_cast WHERE oid >= 16384",
+                  "pg_event_trigger",
+                  FIXED_BY_PARSING));
 
   /** Any alteration writes a relation's own row, but only a new name or owner that of its type. */
   private static final String STAMPED_RELATIONS =
-      RELATIONS
-          + """
+      """
           SELECT r.oid, relname, relkind, relispartition, hashtextextended(
               concat_ws(' ', r.oid, t.xmin, relhastriggers, relhasrules, relhassubclass), 0),
             ARRAY(SELECT hashtextextended(xmin::text, attrelid::int8) FROM pg_attribute
               WHERE attrelid = r.oid AND attnum > 0 AND NOT relispartition ORDER BY attnum)
-          FROM relations r JOIN pg_type t ON t.oid = reltype
+          FROM pg_class r JOIN pg_type t ON t.oid = reltype
+          WHERE r.oid = ANY (?::text::oid[]) AND r.oid >= 16384 AND relpersistence <> 't'
+            AND relkind IN ('r', 'p', 'v', 'm', 'f')
           """;
 
   private static final String ROUTINES =
@@ -178,6 +160,18 @@ final class GraphReader {
               + "|application_name\"?\\s*(to|=)\\s*default"
               + "|set_config\\s*\\(\\s*'+application_name'+(::text)?\\s*,\\s*+[^']");
 
+  /** A relation, with its stamp and those of its columns. */
+  record Stamped(String name, boolean isTable, boolean isForeign, long stamp, List<Long> columns) {
+    private static Stamped of(ResultSet row) throws SQLException {
+      return new Stamped(
+          row.getString(2),
+          "rp".contains(row.getString(3)) && !row.getBoolean(4),
+          row.getString(3).equals("f"),
+          row.getLong(5),
+          List.of((Long[]) row.getArray(6).getArray()));
+    }
+  }
+
   private final CatalogGraph graph;
   private final NamePatterns stateless;
   private final Map<Long, String> relations = new HashMap<>();
@@ -193,12 +187,34 @@ final class GraphReader {
         .collect(Collectors.joining(", ", "concat_ws(' ', ", ")"));
   }
 
+  /** Brings a map by their ids up to date, in the link's transaction. */
+  static void restamp(Link link, Set<Long> changed, Map<Long, Stamped> relations)
+      throws SQLException {
+    changed.forEach(relations::remove);
+    Batch batch = new Batch();
+    String ids = changed.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
+    batch.byIndexes(
+        () ->
+            batch.each(
+                STAMPED_RELATIONS, row -> relations.put(row.getLong(1), Stamped.of(row)), ids));
+    batch.run(link);
+  }
+
+  /** Reads a whole graph, and ends the transaction of one snapshot that the link must be in. */
+  static CatalogGraph readWhole(Link link) throws SQLException {
+    Map<Long, Stamped> relations = new HashMap<>();
+    restamp(
+        link, Set.copyOf(link.list("SELECT oid FROM pg_class", row -> row.getLong(1))), relations);
+    return read(link, new CatalogGraph(), relations, NamePatterns.NONE);
+  }
+
   /** Fills a new graph, and ends the transaction of one snapshot that the link must be in. */
-  static CatalogGraph read(Link link, CatalogGraph empty, NamePatterns stateless)
+  static CatalogGraph read(
+      Link link, CatalogGraph empty, Map<Long, Stamped> relations, NamePatterns stateless)
       throws SQLException {
     GraphReader reader = new GraphReader(empty, stateless);
+    relations.forEach(reader::addRelation);
     Batch batch = new Batch();
-    batch.each(STAMPED_RELATIONS, reader::addRelation);
     batch.each("SELECT 'pg_prepared_statements'::regclass::oid", reader::addListOfPrepared);
     batch.each(ROUTINES, reader::addRoutine);
     batch.each(TREES, reader::addTree);
@@ -211,21 +227,20 @@ final class GraphReader {
     return reader.graph;
   }
 
-  private void addRelation(ResultSet row) throws SQLException {
-    String name = row.getString(2);
-    String kind = row.getString(3);
-    relations.put(row.getLong(1), name);
+  private void addRelation(long id, Stamped relation) {
+    String name = relation.name;
+    relations.put(id, name);
     graph.relations.add(name);
-    graph.stamps.addToRelation(name, row.getLong(5));
-    graph.stamps.addColumns(name, (Long[]) row.getArray(6).getArray());
-    if ("rp".contains(kind) && !row.getBoolean(4)) {
+    graph.stamps.addToRelation(name, relation.stamp);
+    graph.stamps.addColumns(name, relation.columns);
+    if (relation.isTable) {
       graph.tables.add(name);
     }
     graph.node(Use.INSERT, name).use(Use.WRITE, name);
     graph.node(Use.CHANGE, name).use(Use.WRITE, name);
     graph.node(Use.UPDATE, name).use(Use.WRITE, name);
     graph.node(Use.WRITE, name).use(Use.READ, name);
-    if (kind.equals("f")) {
+    if (relation.isForeign) {
       // Its server may be this one.
       graph.node(Use.WRITE, name).effects.add(Effect.WRITES_ANYTHING);
     }

@@ -1,11 +1,15 @@
 package tidemark.gateway.effects;
 
 import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.replication.LogSequenceNumber;
 import tidemark.core.Scheduler;
 import tidemark.postgres.catalog.NamePatterns;
+import tidemark.postgres.catalog.RelationWatch;
 import tidemark.postgres.catalog.Tripwires;
 import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
@@ -16,7 +20,7 @@ import tidemark.postgres.connect.PostgresUrl;
  *
  * <p>Hashing the catalog for each look would cost more than the writes that it serves. So triggers,
  * rules, policies and all else that belongs to a relation are watched by one of the {@link
- * Tripwires}, and hashed only when that has tripped.
+ * Tripwires}, and a {@link RelationWatch} is asked only when that has tripped.
  */
 public final class Lookout implements AutoCloseable {
   /**
@@ -77,7 +81,7 @@ public final class Lookout implements AutoCloseable {
       long xmin,
       long roleNames) {}
 
-  private record Hashes(String ofRelations, String ofGround, long position) {}
+  private record Hashes(String ofRoutines, String ofGround, long position) {}
 
   private static final long SETTLING_NANOS = 2 * Scheduler.SECONDS;
 
@@ -86,6 +90,8 @@ public final class Lookout implements AutoCloseable {
   private final PostgresUrl url;
   private final NamePatterns stateless;
   private volatile @Nullable Link link;
+  private @Nullable RelationWatch relations;
+  private final Map<Long, GraphReader.Stamped> stamped = new HashMap<>();
   private String server = "";
   private String sign = "";
   private String hash = "";
@@ -146,6 +152,8 @@ public final class Lookout implements AutoCloseable {
     Link open = link;
     if (open == null) {
       link = open = Link.open(url);
+      relations = new RelationWatch(open);
+      stamped.clear();
       server = open.one("SELECT " + SERVER, row -> row.getString(1));
     }
     Seen seen =
@@ -221,7 +229,8 @@ public final class Lookout implements AutoCloseable {
   private void catchUp(Link open, boolean hasTripped, boolean mayRoutinesDiffer)
       throws SQLException {
     Batch batch = new Batch();
-    batch.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+    RelationWatch watch = Objects.requireNonNull(relations);
+    RelationWatch.Refresh refresh = watch.begin(batch, RelationWatch.Depth.EXACT);
     Supplier<Hashes> found =
         batch.one(
             GraphReader.HASH,
@@ -235,6 +244,7 @@ public final class Lookout implements AutoCloseable {
     Supplier<Boolean> hasRoutineTraces =
         mayRoutinesDiffer ? routineTraces.ask(batch, xmin, wereStirred) : () -> false;
     batch.run(open);
+    refresh.finish();
     boolean hidesCode = hasTraces.get() || wasRecountSuspect;
     boolean hidesRoutines =
         hasRoutineTraces.get()
@@ -245,13 +255,18 @@ public final class Lookout implements AutoCloseable {
     hiddenRoutines += hidesRoutines ? 1 : 0;
     Hashes hashes = found.get();
     String ground = String.join(" ", server, hashes.ofGround, Long.toString(hiddenRoutines));
-    String newHash = ground + " " + routineStirs + " " + hashes.ofRelations;
+    String newHash =
+        ground + " " + routineStirs + " " + hashes.ofRoutines + " " + watch.definitions();
     if (newHash.equals(hash)) {
       open.execute("COMMIT");
     } else {
+      GraphReader.restamp(open, watch.takeChanged(), stamped);
       graph =
           GraphReader.read(
-              open, new CatalogGraph(new Stamps(ground, routineStirs), hashes.position), stateless);
+              open,
+              new CatalogGraph(new Stamps(ground, routineStirs), hashes.position),
+              stamped,
+              stateless);
       hash = newHash;
       isRecountDue |= !mayRoutinesDiffer;
     }

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import tidemark.gateway.effects.Code.Name;
 import tidemark.gateway.effects.Code.Use;
-import tidemark.postgres.catalog.NamePatterns;
 import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
 import tidemark.sql.syntax.Mentions;
@@ -144,7 +143,7 @@ public final class PortabilityReader {
         row -> found.readsClockAnywhere |= found.textDates.isAnyDated(row.getString(1)));
     batch.each(SETTINGS_AND_CLOCKS, reader::addReader, Portability.READS_SERVERS_SETTING);
     batch.run(link);
-    found.graph = GraphReader.read(link, new CatalogGraph(), NamePatterns.NONE);
+    found.graph = GraphReader.readWhole(link);
     found.routines = Set.copyOf(found.graph.routineNames.values());
     found.graph.readersOfUnknownTables.forEach(name -> reader.markParticular(Use.CALL, name));
     found.topology.routines.forEach(name -> reader.markParticular(Use.CALL, name));

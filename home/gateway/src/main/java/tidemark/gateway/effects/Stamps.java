@@ -2,6 +2,7 @@ package tidemark.gateway.effects;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import tidemark.sql.catalog.Table;
@@ -42,11 +43,11 @@ final class Stamps {
   }
 
   /** The hashes are in the order of the columns' numbers, with those of dropped ones. */
-  void addColumns(String name, Long[] hashes) {
+  void addColumns(String name, List<Long> hashes) {
     long[] known = columns.getOrDefault(name, NONE);
-    long[] sums = Arrays.copyOf(known, Math.max(known.length, hashes.length));
-    for (int i = 0; i < hashes.length; i++) {
-      sums[i] += hashes[i];
+    long[] sums = Arrays.copyOf(known, Math.max(known.length, hashes.size()));
+    for (int i = 0; i < hashes.size(); i++) {
+      sums[i] += hashes.get(i);
     }
     columns.put(name, sums);
   }

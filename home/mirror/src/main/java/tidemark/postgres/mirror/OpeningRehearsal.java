@@ -8,6 +8,7 @@ import tidemark.postgres.admin.Requirements;
 import tidemark.postgres.admin.Slot;
 import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.Judgements;
+import tidemark.postgres.catalog.KeptEntries;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.Translation;
 import tidemark.postgres.catalog.Tripwires;
@@ -29,7 +30,9 @@ final class OpeningRehearsal {
       CatalogReader reader = new CatalogReader(link, settings.filter(), /* sealed= */ null);
       ServerCatalog server = reader.read();
       var _ = new Tripwires(reader, () -> {}).look(server.fingerprint());
-      var _ = Translation.catalog(server, new Judgements().on(server), List.of(), List.of(), 0, 1);
+      var _ =
+          Translation.catalog(
+              server, new Judgements().on(server), List.of(), List.of(), 0, 1, new KeptEntries());
       link.hangUp();
     } catch (SQLException e) {
       // The leader meets the same trouble, and reports it.

@@ -115,10 +115,10 @@ final class Pulse {
   private int connectedLanes;
 
   /** Its lanes connect in the background. Once they have started, they end with the link. */
-  Pulse(Link link, Tripwires tripwires, ChangeStream stream) {
+  Pulse(Link link, ChangeStream stream) {
     this.stream = stream;
     for (int i = 0; i < LANES; i++) {
-      Thread.ofPlatform().name("postgres-heartbeat").daemon().start(() -> runLane(link, tripwires));
+      Thread.ofPlatform().name("postgres-heartbeat").daemon().start(() -> runLane(link));
     }
   }
 
@@ -138,9 +138,9 @@ final class Pulse {
     start.cancel(false);
   }
 
-  private void runLane(Link link, Tripwires tripwires) {
+  private void runLane(Link link) {
     try {
-      Lane lane = new Lane(link.openSibling(), tripwires);
+      Lane lane = new Lane(link.openSibling());
       wired.complete(lane);
       onConnected();
       Demands demands = start.join();
@@ -250,9 +250,9 @@ final class Pulse {
 
     private String loadTime = "";
 
-    Lane(Link link, Tripwires tripwires) throws SQLException {
+    Lane(Link link) throws SQLException {
       this.link = link;
-      wires = tripwires.new Wires(link);
+      wires = new Tripwires.Wires(link);
       statement = link.jdbc().prepareStatement(HEARTBEAT);
       statement.setQueryTimeout(HEARTBEAT_SECONDS);
     }

@@ -64,8 +64,8 @@ final class Redefinitions {
     if (isWide || wasWideAhead) {
       ids.add(Touch.CATALOG);
     } else {
-      Set<Integer> servedBefore = Translation.servedIn(before);
-      Set<Integer> servedAfter = Translation.servedIn(after);
+      Set<Integer> servedBefore = after.equals(before) ? Set.of() : Translation.servedIn(before);
+      Set<Integer> servedAfter = after.equals(before) ? Set.of() : Translation.servedIn(after);
       for (MirroredTable table : tables) {
         int id = table.table().primaryKey().id();
         if (altered.contains(table.oid())

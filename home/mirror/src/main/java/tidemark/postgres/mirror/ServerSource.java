@@ -72,7 +72,7 @@ final class ServerSource implements Feed.Stream {
     this.catalog = catalog;
     this.keeper = keeper;
     tripwires = new Tripwires(catalog, looks::increment);
-    pulse = new Pulse(link, tripwires, stream);
+    pulse = new Pulse(link, stream);
     watchedNanos = System.nanoTime();
     beatNanos = watchedNanos;
   }

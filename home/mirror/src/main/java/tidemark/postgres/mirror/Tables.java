@@ -28,6 +28,7 @@ import tidemark.core.SqlState;
 import tidemark.log.Touch;
 import tidemark.postgres.catalog.Followable;
 import tidemark.postgres.catalog.Judgements;
+import tidemark.postgres.catalog.KeptEntries;
 import tidemark.postgres.catalog.RowBasis;
 import tidemark.postgres.catalog.RowFate;
 import tidemark.postgres.catalog.ServerCatalog;
@@ -36,6 +37,7 @@ import tidemark.postgres.catalog.TableVerdict;
 import tidemark.postgres.catalog.TakeOutList;
 import tidemark.postgres.catalog.TakingOut;
 import tidemark.postgres.catalog.Translation;
+import tidemark.postgres.catalog.Translation.Stored;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.mirror.MirrorStatus.State;
 import tidemark.postgres.mirror.MirrorStatus.TableStatus;
@@ -63,10 +65,11 @@ final class Tables {
 
   static final String TOO_MUCH = "too much of it has changed since the last seal";
 
-  /**
-   * Each new catalog costs time in proportion to all tables, so finished copies join it in groups.
-   */
-  private static final long JOIN_SPACING_NANOS = 500 * Scheduler.MILLIS;
+  /** A new catalog costs time in proportion to all tables, so finished copies join it in groups. */
+  private static final int JOIN_SPACING_PER_COST = 10;
+
+  private static final long LEAST_JOIN_SPACING_NANOS = 20 * Scheduler.MILLIS;
+  private static final long MOST_JOIN_SPACING_NANOS = 2 * Scheduler.SECONDS;
 
   private static final long HORIZON_SPACING_NANOS = 100 * Scheduler.MILLIS;
   private static final long SCANS_PERIOD_NANOS = 3 * Scheduler.SECONDS;
@@ -101,6 +104,10 @@ final class Tables {
     PASSED
   }
 
+  /** With the catalog, the survey and what is taken out, it decides what a seal's schema holds. */
+  private record Makings(
+      List<Stored> stored, List<Stored> served, List<Kept> kept, long walOffset) {}
+
   private record Setback(@Nullable UUID shape, String reason, long pauseNanos, long untilNanos) {}
 
   private final Intake intake;
@@ -128,6 +135,7 @@ final class Tables {
   private final Comparisons comparisons;
   private final SelfCheck selfCheck;
   private final Judgements judgements = new Judgements();
+  private final KeptEntries keptEntries = new KeptEntries();
   private final Redefinitions redefinitions = new Redefinitions();
   private volatile ServerCatalog server;
   private volatile List<TableVerdict> verdicts;
@@ -144,6 +152,10 @@ final class Tables {
   /** Those whose rows may not be served under that catalog, although they can be followed. */
   private final Set<Long> withheld = new HashSet<>();
 
+  /** What the sites' catalog was last made of; null if it has to be made again. */
+  private @Nullable Makings makings;
+
+  private long joinSpacingNanos = LEAST_JOIN_SPACING_NANOS;
   private long joinedNanos;
   private long raisedNanos;
   private long scansReadNanos;
@@ -161,7 +173,7 @@ final class Tables {
       Mirror.Counters counters)
       throws SQLException {
     scansReadNanos = copier.nowNanos();
-    joinedNanos = scansReadNanos - JOIN_SPACING_NANOS;
+    joinedNanos = scansReadNanos - joinSpacingNanos;
     raisedNanos = scansReadNanos - HORIZON_SPACING_NANOS;
     bulkBudget = new BulkBudget(scansReadNanos);
     comparisons = new Comparisons(copier, bulkBudget, counters, maxBytes);
@@ -371,9 +383,12 @@ final class Tables {
   }
 
   Batch gather(long walOffset, int heartbeatXid) {
-    isRearranged |= survey.poll(server);
     TakingOut newest = takingOut.renewed(server);
-    isRearranged |= !newest.equals(takingOut);
+    // What is taken out is renewed with each reading of the catalog.
+    if (survey.poll(server) || !newest.equals(takingOut)) {
+      isRearranged = true;
+      makings = null;
+    }
     takingOut = newest;
     settleChanges(heartbeatXid);
     settleCopies();
@@ -388,6 +403,7 @@ final class Tables {
             .findAny()
             .orElseThrow(() -> failure);
     LOG.warn("Cannot store the changes of {}", table.name(), failure.getCause());
+    makings = null;
     setBack(table, new SqlException(SqlState.INTERNAL_ERROR, String.valueOf(failure.getMessage())));
     return assemble(walOffset, failed.touched);
   }
@@ -516,7 +532,7 @@ final class Tables {
 
   private void settleCopies() {
     long nowNanos = copier.nowNanos();
-    boolean mayJoin = nowNanos - joinedNanos >= JOIN_SPACING_NANOS;
+    boolean mayJoin = nowNanos - joinedNanos >= joinSpacingNanos;
     for (MirroredTable table : concerned()) {
       SqlException failure = table.isCopied() ? null : table.failure();
       if (failure != null) {
@@ -575,6 +591,20 @@ final class Tables {
             .filter(MirroredTable::isCopied)
             .sorted(Comparator.comparingInt(table -> table.table().primaryKey().id()))
             .toList();
+    Makings now =
+        new Makings(
+            copied.stream().map(MirroredTable::stored).toList(),
+            copied.stream()
+                .filter(table -> table.isServed() && !withheld.contains(table.oid()))
+                .map(MirroredTable::stored)
+                .toList(),
+            copied.stream().map(MirroredTable::kept).toList(),
+            walOffset);
+    if (now.equals(makings)) {
+      return null;
+    }
+    makings = now;
+    long startNanos = copier.nowNanos();
     Catalog current = intake.catalog();
     int nextId =
         copied.stream()
@@ -584,19 +614,15 @@ final class Tables {
     Catalog whole =
         survey.informed(
             Translation.catalog(
-                server,
-                verdicts,
-                copied.stream().map(MirroredTable::stored).toList(),
-                copied.stream()
-                    .filter(table -> table.isServed() && !withheld.contains(table.oid()))
-                    .map(MirroredTable::stored)
-                    .toList(),
-                walOffset,
-                nextId),
+                server, verdicts, now.stored, now.served, walOffset, nextId, keptEntries),
             current);
     Catalog catalog = takingOut.applyTo(whole);
-    byte[] kept =
-        Kept.encode(server.database().oid(), copied.stream().map(MirroredTable::kept).toList());
+    byte[] kept = Kept.encode(server.database().oid(), now.kept);
+    joinSpacingNanos =
+        Math.clamp(
+            JOIN_SPACING_PER_COST * (copier.nowNanos() - startNanos),
+            LEAST_JOIN_SPACING_NANOS,
+            MOST_JOIN_SPACING_NANOS);
     return Arrays.equals(kept, intake.sources()) && catalog.hasSameContents(current)
         ? null
         : new Seal.Schema(catalog, kept);

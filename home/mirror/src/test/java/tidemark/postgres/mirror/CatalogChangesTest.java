@@ -1,5 +1,6 @@
 package tidemark.postgres.mirror;
 
+import static java.util.stream.Collectors.toSet;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertSame;
@@ -8,7 +9,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
@@ -115,9 +119,113 @@ class CatalogChangesTest extends MirrorTest {
   }
 
   @Test
-  void theStreamNamesEachCommitThatChangesTheCatalogAndNoOther() throws Exception {
+  void aReadingByPartsEqualsAWholeOneAfterRandomMigrations() throws Exception {
+    stopAutovacuum();
+    Link link = closing(Link.open(url()));
+    RandomMigrations migrations = new RandomMigrations(connect("tidemark"), 1);
+    CatalogReader reader = CatalogReader.withoutZones(link, RandomMigrations.FILTER);
+    Tripwires tripwires = new Tripwires(reader, () -> {});
+    ServerCatalog catalog = reader.read();
+    for (int round = 0; round < 100; round++) {
+      List<String> done = migrations.runSome();
+      String seen = tripwires.look(catalog.fingerprint()).hash();
+      List<Object> whole = lastingPartsOf(readWhole());
+      assertTrue(
+          whole.equals(lastingPartsOf(catalog)) || !seen.equals(catalog.fingerprint().hash()),
+          done::toString);
+      catalog = reader.read();
+      assertEquals(whole, lastingPartsOf(catalog), done::toString);
+    }
+  }
+
+  @Test
+  void aReadingByPartsIsOfOneMomentWhileMigrationsRun() throws Exception {
+    stopAutovacuum();
+    RandomMigrations migrations = new RandomMigrations(connect("tidemark"), 2);
+    CatalogReader reader =
+        CatalogReader.withoutZones(closing(Link.open(url())), RandomMigrations.FILTER);
+    for (int round = 0; round < 10; round++) {
+      CompletableFuture<Void> work =
+          inBackground(
+              () -> {
+                for (int i = 0; i < 30; i++) {
+                  migrations.runSome();
+                }
+                return null;
+              });
+      while (!work.isDone()) {
+        Map<Long, ServerCatalog.Relation> tables = reader.read().tables();
+        assertEquals(
+            tables.values().stream()
+                .filter(table -> table.parent() != 0)
+                .map(table -> List.of(table.parent(), table.oid()))
+                .collect(toSet()),
+            tables.values().stream()
+                .flatMap(
+                    table -> table.partitions().stream().map(it -> List.of(table.oid(), it.oid())))
+                .collect(toSet()));
+      }
+      work.join();
+      assertEquals(lastingPartsOf(readWhole()), lastingPartsOf(reader.read()));
+    }
+  }
+
+  /** A statement that fails hides from later readings which command wrote a table's row. */
+  private static List<Object> lastingPartsOf(ServerCatalog catalog) {
+    List<Object> parts = new ArrayList<>(partsOf(catalog));
+    parts.set(0, catalog.tables().toString().replaceAll("writtenFirstBy=-?\\d+", ""));
+    return parts;
+  }
+
+  private void stopAutovacuum() throws SQLException {
     discardServerAfterwards();
     configure("autovacuum", "off");
+  }
+
+  private ServerCatalog readWhole() throws SQLException {
+    Link link = Link.open(url());
+    try {
+      return CatalogReader.read(link, RandomMigrations.FILTER);
+    } finally {
+      link.hangUp();
+    }
+  }
+
+  @Test
+  void neitherAMigrationNorATemporaryTableHasAllColumnsRead() throws Exception {
+    stopAutovacuum();
+    RandomMigrations.makeBystanders(app, 2_000);
+    // A new schema, even that of temporary tables, trips every wire.
+    app.run("CREATE TEMP TABLE first ()", "SELECT pg_stat_force_next_flush()");
+    Link link = closing(Link.open(url()));
+    CatalogReader reader = CatalogReader.withoutZones(link, TableFilter.ALL);
+    reader.read();
+    long before = columnsRead(link);
+
+    app.run("ALTER TABLE bystander_7 ADD more int", "CREATE TABLE fresh (id int)");
+    app.run("CREATE TEMP TABLE own (id int)");
+    ServerCatalog catalog = reader.read();
+
+    assertEquals(2_001, catalog.tables().size());
+    long read = columnsRead(link) - before;
+    assertTrue(read < 6_000, read + " rows");
+  }
+
+  /** The table {@code pg_attribute} has seven rows for each bystander. */
+  private static long columnsRead(Link link) throws SQLException {
+    link.execute("SELECT pg_stat_force_next_flush()");
+    return link.one(
+        """
+        SELECT pg_stat_get_tuples_returned('pg_attribute'::regclass)
+          + pg_stat_get_tuples_returned('pg_attribute_relid_attnum_index'::regclass)
+          + pg_stat_get_tuples_returned('pg_attribute_relid_attnam_index'::regclass)
+        """,
+        row -> row.getLong(1));
+  }
+
+  @Test
+  void theStreamNamesEachCommitThatChangesTheCatalogAndNoOther() throws Exception {
+    stopAutovacuum();
     makeSmallTable();
     Client superuser = connect("tidemark");
     superuser.run("CREATE PUBLICATION tidemark FOR TABLE t");
@@ -207,7 +315,7 @@ class CatalogChangesTest extends MirrorTest {
     LongAdder fullLooks = new LongAdder();
     CatalogReader reader = new CatalogReader(link, () -> TableFilter.ALL, Definitions.NONE);
     Tripwires tripwires = new Tripwires(reader, fullLooks::increment);
-    Tripwires.Wires wires = tripwires.new Wires(link.openSibling());
+    Tripwires.Wires wires = new Tripwires.Wires(link.openSibling());
     Fingerprint known = reader.read().fingerprint();
     tripwires.take(wires.glance());
     tripwires.look(known);
@@ -275,6 +383,11 @@ class CatalogChangesTest extends MirrorTest {
     return List.of(
         catalog.tables(),
         catalog.views(),
+        catalog.unstreamed(),
+        catalog.storedQueries(),
+        Optional.ofNullable(catalog.publication()),
+        catalog.ground().substring(catalog.ground().indexOf(' ')),
+        catalog.fingerprint().hash().substring(catalog.fingerprint().hash().indexOf('|')),
         catalog.types(),
         catalog.collations().keySet(),
         catalog.relations(),

@@ -163,6 +163,9 @@ public final class Publisher {
     steps.addAll(replaceList(link, server, outworn.keySet()));
     for (Leaf leaf : wanted.values()) {
       Relation table = leaf.table();
+      if (listed.contains(table.oid())) {
+        continue;
+      }
       String publish = alter(own, "ADD", table) + requireUnharmed(table);
       if (leaf.needsWholeRow()) {
         steps.add(
@@ -172,7 +175,7 @@ public final class Publisher {
                 widenIdentity(table) + publish,
                 0,
                 Kind.ALTERS));
-      } else if (!listed.contains(table.oid())) {
+      } else {
         steps.add(new Step("publish " + table.name(), publish, table.oid(), Kind.PUBLISHES));
       }
     }

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.DifferingZones;
 import tidemark.core.Scheduler;
+import tidemark.postgres.catalog.RelationWatch.Depth;
 import tidemark.postgres.catalog.ServerCatalog.Attribute;
 import tidemark.postgres.catalog.ServerCatalog.Btree;
 import tidemark.postgres.catalog.ServerCatalog.DataType;
@@ -41,9 +42,9 @@ import tidemark.sql.catalog.UserFunction;
 
 /**
  * Reads a {@link ServerCatalog}. It needs no privilege and waits for no table of the user's.
- * Whatever it reads must count in the {@link Fingerprint}. No seal closes meanwhile, so it takes
- * two round trips: one asks what has changed since this reader's last reading, and the other reads
- * that. The tables that have not changed are given as the same objects.
+ * Whatever it reads must count in the {@link Fingerprint}. No seal closes meanwhile, so it reads
+ * only the relations that have changed since its last reading. The others are given as the same
+ * objects.
  */
 public final class CatalogReader {
   private static final int REST_PER_READING = 20;
@@ -54,60 +55,7 @@ public final class CatalogReader {
       WHERE c.oid >= 16384 AND relpersistence <> 't' AND nspname <> 'pg_toast'
       """;
 
-  private static final String DESCRIBABLE = USER_RELATIONS + "AND relkind IN ('r', 'p', 'v', 'c')";
-
-  /**
-   * For each relation, a hash of the ids of the transactions that wrote what is read of it. It is a
-   * sum, since they come in any order.
-   */
-  private static final String VERSIONS =
-      """
-      SELECT relation, sum(hash_array_extended(ARRAY[writer], 0) >> 20)::int8 FROM (
-        SELECT c.oid, unnest(ARRAY[c.xmin, n.xmin, CASE WHEN reltuples >= %1$d THEN c.xmin END]) %2$s
-        UNION ALL SELECT attrelid, xmin FROM pg_attribute WHERE attnum > 0
-          AND attrelid = ANY (ARRAY(SELECT c.oid %2$s))
-        UNION ALL SELECT indrelid, unnest(ARRAY[x.xmin, c.xmin]) FROM pg_index x
-          JOIN pg_class c ON c.oid = indexrelid
-          WHERE indrelid >= 16384 AND relnamespace <> 'pg_toast'::regnamespace
-        UNION ALL SELECT polrelid, xmin FROM pg_policy
-        UNION ALL SELECT tgrelid, xmin FROM pg_trigger
-        UNION ALL SELECT adrelid, xmin FROM pg_attrdef
-        UNION ALL SELECT ev_class, xmin FROM pg_rewrite WHERE ev_class >= 16384
-        UNION ALL SELECT unnest(ARRAY[inhrelid, inhparent]), xmin FROM pg_inherits
-        UNION ALL SELECT conrelid, xmin FROM pg_constraint WHERE contype = 'n' AND NOT convalidated
-        UNION ALL SELECT unnest(objid || ARRAY(SELECT oid FROM pg_class
-          WHERE relnamespace = objid AND classid = 'pg_namespace'::regclass)), xmin FROM %3$s
-      ) written (relation, writer) GROUP BY relation
-      """
-          .formatted(ServerCatalog.LARGE_ROWS, DESCRIBABLE, PlainTables.EXTENSIONS_TIES);
-
-  private static final String NAMES_VERSION =
-      """
-      SELECT concat(bit_xor(
-        hashnameextended(relname, hashnameextended(nspname, ascii(relkind::text))))) %s
-      """
-          .formatted(USER_RELATIONS);
-
-  /**
-   * With the version of the routines and types, it covers all that lasts and is no table's or
-   * role's.
-   */
-  private static final String GROUND =
-      "SELECT %s || %s"
-          .formatted(
-              Fingerprint.SMALL_BUT_ROLES,
-              Fingerprint.hashOf(
-                  List.of(),
-                  """
-                  xmin FROM pg_rewrite WHERE oid >= 16384 AND ev_class NOT IN (
-                    SELECT oid FROM pg_class WHERE relkind = 'v' AND relpersistence = 't')
-                  """,
-                  "xmin FROM pg_class WHERE oid >= 16384 AND relkind IN ('v', 'c') AND relpersistence <> 't'",
-                  """
-                  xmin FROM pg_attribute WHERE attrelid = ANY (ARRAY(
-                    SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind IN ('v', 'c')
-                      AND relpersistence <> 't'))
-                  """));
+  private static final String DESCRIBABLE = "rpvc";
 
   // These lists can be long, so they are sent once, ahead of any large result.
   private static final String CHANGED =
@@ -115,24 +63,31 @@ public final class CatalogReader {
   private static final String REDESCRIBED =
       "(SELECT current_setting('tidemark.redescribed')::oid[])::oid[]";
 
-  /**
-   * @param parent the table of which it is a partition, or 0
-   */
-  private record Listed(Name name, boolean isTable, long parent) {}
+  private static final String REPUBLISHED =
+      "(SELECT current_setting('tidemark.republished')::oid[])::oid[]";
 
-  /** What the last reading found, by relation. */
+  /**
+   * What the last reading found, by relation.
+   *
+   * @param objects the hash of what is neither a relation nor a role
+   * @param versions each differs too as its relation comes to be described, or ceases to be
+   */
   private record Known(
-      Map<Long, Long> versions, Map<Long, List<Attribute>> columns, Map<Long, Relation> tables) {}
+      String objects,
+      Map<Long, Long> versions,
+      Map<Long, List<Attribute>> columns,
+      Map<Long, Relation> tables,
+      Map<Long, View> views,
+      Map<Long, Published> published) {}
 
   final Link link;
   final RoleTraces roleTraces = new RoleTraces();
   final TableTraces tableTraces = new TableTraces();
 
-  /** As of the last reading, which the {@link Tripwires} watch for changes. */
-  volatile List<String> ownTypeNames = List.of();
+  private final RelationWatch relations;
+  private Fingerprint.Rest rest = new Fingerprint.Rest("", "");
 
   private final Supplier<TableFilter> newestFilter;
-  private final Section names = new Section();
   private final Section code = new Section();
 
   /** What the sites had as this reader was made; null if no site gets its readings. */
@@ -144,9 +99,13 @@ public final class CatalogReader {
   private volatile List<TableFilter.Misfit> misfits = List.of();
 
   private final CompletableFuture<?> libraryChecks;
-  private boolean lacksTexts;
+  private StoredQueries texts = StoredQueries.NONE;
+
+  /** The relations whose texts are outdated, or have yet to be read. */
+  private final Set<Long> unprinted = new HashSet<>();
+
   private long retryNanos;
-  private Known known = new Known(Map.of(), Map.of(), Map.of());
+  private Known known = new Known("", Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
 
   public CatalogReader(Link link, Supplier<TableFilter> filter, @Nullable Definitions sealed) {
     this.sealed = sealed;
@@ -155,6 +114,7 @@ public final class CatalogReader {
             ? CompletableFuture.allOf()
             : LibraryChecks.start(link, sealed);
     this.link = link;
+    relations = new RelationWatch(link);
     newestFilter = filter;
     this.filter = filter.get();
   }
@@ -173,26 +133,8 @@ public final class CatalogReader {
     long startNanos = System.nanoTime();
     filter = newestFilter.get();
     ServerCatalog catalog = readInSnapshot();
-    List<Long> parsedFunctions =
-        catalog.sources().values().stream()
-            .flatMap(routine -> routine.functions().stream())
-            .filter(function -> function.traits().contains(UserFunction.Trait.PARSED))
-            .map(UserFunction::id)
-            .toList();
-    boolean hasTexts =
-        !parsedFunctions.isEmpty()
-            || !catalog.views().isEmpty()
-            || catalog.tables().values().stream()
-                .anyMatch(
-                    table ->
-                        !table.policies().isEmpty()
-                            || !table.columns().stream().allMatch(Attribute::isStreamed));
-    StoredQueries texts =
-        hasTexts
-            ? StoredQueries.read(link, catalog.fingerprint(), arrayOf(parsedFunctions.stream()))
-            : StoredQueries.NONE;
+    readTexts(catalog);
     long endNanos = System.nanoTime();
-    lacksTexts = !texts.isWhole();
     retryNanos =
         endNanos
             + Math.clamp(
@@ -205,48 +147,99 @@ public final class CatalogReader {
   /** Whether the filter has changed, or it is time to try again for what a lock has kept back. */
   public boolean isRetryDue() {
     return !filter.equals(newestFilter.get())
-        || (lacksTexts && System.nanoTime() - retryNanos >= 0);
+        || (!texts.isWhole() && System.nanoTime() - retryNanos >= 0);
+  }
+
+  private void readTexts(ServerCatalog catalog) throws SQLException {
+    List<Long> parsedFunctions =
+        catalog.sources().values().stream()
+            .flatMap(routine -> routine.functions().stream())
+            .filter(function -> function.traits().contains(UserFunction.Trait.PARSED))
+            .map(UserFunction::id)
+            .toList();
+    texts = texts.without(unprinted, catalog);
+    unprinted.removeIf(oid -> !hasTexts(oid));
+    if (unprinted.isEmpty() && parsedFunctions.isEmpty()) {
+      return;
+    }
+    String hashBefore = hash();
+    StoredQueries more =
+        texts.plus(link, arrayOf(unprinted.stream()), arrayOf(parsedFunctions.stream()));
+    texts = hashAfter(Depth.EXACT).equals(hashBefore) ? more : texts.incomplete();
+    if (texts.isWhole()) {
+      unprinted.clear();
+    }
+  }
+
+  private boolean hasTexts(long oid) {
+    Relation table = known.tables.get(oid);
+    return table == null
+        ? known.views.containsKey(oid)
+        : table.isIncluded()
+            && (!table.policies().isEmpty()
+                || !table.columns().stream().allMatch(Attribute::isStreamed));
+  }
+
+  /**
+   * Runs a batch that ends by bringing the {@link #hash} up to date, in a transaction left open.
+   */
+  void refresh(Batch batch, Depth depth, boolean withRest) throws SQLException {
+    RelationWatch.Refresh refresh = relations.begin(batch, depth);
+    Supplier<Fingerprint.Rest> newRest = withRest ? Fingerprint.Rest.ask(batch) : () -> rest;
+    batch.run(link);
+    rest = newRest.get();
+    refresh.finish();
+  }
+
+  /** That of the {@link Fingerprint}, without its traces. */
+  String hash() {
+    return rest.with(relations);
+  }
+
+  String hashAfter(Depth depth) throws SQLException {
+    refresh(new Batch(), depth, /* withRest= */ true);
+    link.execute("COMMIT");
+    return hash();
   }
 
   private ServerCatalog readInSnapshot() throws SQLException {
     Batch batch = new Batch();
     List<String> tracesBefore = tableTraces.ask(batch);
-    batch.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
-    Map<Long, Listed> listed =
-        batch.byId(
-            """
-            SELECT c.oid, nspname, relname, relkind IN ('r', 'p'), CASE WHEN relispartition
-              THEN (SELECT min(inhparent) FROM pg_inherits WHERE inhrelid = c.oid) END
-            """
-                + DESCRIBABLE,
-            row -> new Listed(name(row, 2), row.getBoolean(4), row.getLong(5)));
-    Map<Long, Long> versions = batch.byId(VERSIONS, row -> row.getLong(2));
-    names.ask(batch, NAMES_VERSION);
+    refresh(batch, Depth.EXACT, /* withRest= */ true);
+    batch = new Batch();
     code.ask(batch, RoutineReader.VERSION);
     batch.run(link);
 
+    List<RelationVersion> listed =
+        relations.versions().values().stream()
+            .filter(relation -> relation.isUsers() && relation.isAmong(DESCRIBABLE))
+            .toList();
     Map<Name, Name> partitions = new HashMap<>();
     List<Name> whole = new ArrayList<>();
-    Set<Listed> leftOut = new HashSet<>();
-    for (Listed relation : listed.values()) {
-      Listed root = rootOf(relation, listed);
-      if (relation.parent == 0) {
-        whole.add(relation.name);
-        if (relation.isTable && !filter.admits(relation.name)) {
-          leftOut.add(relation);
+    Set<Long> leftOut = new HashSet<>();
+    for (RelationVersion relation : listed) {
+      if (!relation.isPartition()) {
+        whole.add(relation.name());
+        if (relation.isAmong("rp") && !filter.admits(relation.name())) {
+          leftOut.add(relation.oid());
         }
       } else {
-        partitions.put(relation.name, root.name);
-        if (root.parent != 0 || filter.excludes(relation.name)) {
-          leftOut.add(root);
+        RelationVersion root = rootOf(relation);
+        partitions.put(relation.name(), root.name());
+        if (root.isPartition() || filter.excludes(relation.name())) {
+          leftOut.add(root.oid());
         }
       }
     }
-    Set<Long> described = new TreeSet<>(listed.keySet());
-    described.removeIf(
-        oid -> leftOut.contains(rootOf(Objects.requireNonNull(listed.get(oid)), listed)));
-    versions.keySet().retainAll(listed.keySet());
-    versions.replaceAll((oid, version) -> described.contains(oid) ? version : ~version);
+    Set<Long> described = new HashSet<>();
+    Map<Long, Long> versions = new HashMap<>();
+    for (RelationVersion relation : listed) {
+      boolean isDescribed = leftOut.isEmpty() || !leftOut.contains(rootOf(relation).oid());
+      versions.put(relation.oid(), isDescribed ? relation.definition() : ~relation.definition());
+      if (isDescribed) {
+        described.add(relation.oid());
+      }
+    }
     ServerCatalog catalog = readChanged(versions, described, tracesBefore);
     catalog.unstreamed().forEach(relation -> whole.add(relation.name()));
     misfits = filter.misfits(whole, partitions);
@@ -258,16 +251,16 @@ public final class CatalogReader {
     return misfits;
   }
 
-  private Unstreamed filtered(Unstreamed relation) {
-    return filter.admits(relation.name())
-        ? relation
-        : new Unstreamed(relation.name(), TableFilter.EXCLUDED);
+  private Unstreamed unstreamed(RelationVersion relation) {
+    String reason = relation.kind() == 'm' ? "it is a materialized view" : "it is a foreign table";
+    return new Unstreamed(
+        relation.name(), filter.admits(relation.name()) ? reason : TableFilter.EXCLUDED);
   }
 
   /** The filter goes by the root of a partition. */
-  private static Listed rootOf(Listed relation, Map<Long, Listed> listed) {
-    Listed parent = listed.get(relation.parent);
-    return parent == null ? relation : rootOf(parent, listed);
+  private RelationVersion rootOf(RelationVersion relation) {
+    RelationVersion parent = relations.versions().get(relation.parent());
+    return parent == null || !relation.isPartition() ? relation : rootOf(parent);
   }
 
   /**
@@ -284,50 +277,48 @@ public final class CatalogReader {
     Map<Long, Relation> tables = new TreeMap<>(known.tables);
     tables.keySet().removeIf(isOutdated);
 
-    String codeVersion = RoutineReader.withoutTables(code.version());
+    Map<Long, View> views = new TreeMap<>(known.views);
+    views.keySet().removeIf(isOutdated);
+
+    // Publications may have changed names, and any text may name what is no relation of the users'.
+    Set<Long> stirred = relations.takeChanged();
+    boolean isAllDue =
+        !rest.ofObjects().equals(known.objects)
+            || stirred.stream().anyMatch(oid -> oid < RelationVersion.FIRST_USER_ID);
+    Set<Long> republished = isAllDue ? versions.keySet() : stirred;
+    Map<Long, Published> published = new HashMap<>(isAllDue ? Map.of() : known.published);
+    stirred.forEach(published::remove);
+    unprinted.addAll(stirred);
+    unprinted.addAll(isAllDue ? versions.keySet() : changed);
 
     Batch batch = new Batch();
-    String describedIds = arrayOf(described.stream());
-    Supplier<Fingerprint.Sighting> sighting = Fingerprint.ask(batch);
     batch.execute(
         """
         SELECT set_config('tidemark.changed', ?, true) IS NULL,
-          set_config('tidemark.redescribed', ?, true) IS NULL
+          set_config('tidemark.redescribed', ?, true) IS NULL,
+          set_config('tidemark.republished', ?, true) IS NULL
         """,
         arrayOf(changed.stream()),
-        arrayOf(changed.stream().filter(described::contains)));
+        arrayOf(changed.stream().filter(described::contains)),
+        arrayOf(republished.stream()));
+    // A plan is kept, and may date from when the catalog was small.
+    batch.execute("SET LOCAL enable_seqscan = off");
     CollationReader collations =
         new CollationReader(batch, usedIn("attcollation"), usedIn(columns, Attribute::collation));
     Map<Long, DataType> types = types(batch, usedIn(columns, Attribute::type));
     readColumns(batch, columns);
     Map<Long, Relation> changedTables = tables(batch, described, columns);
-    List<View> views = views(batch, columns);
-    Supplier<String> ground = batch.one(GROUND, row -> row.getString(1));
+    readViews(batch, columns, views);
+    batch.each(
+        StoredQueries.naming("CASE WHEN %s THEN '{}' ELSE %s END".formatted(isAllDue, REPUBLISHED)),
+        row -> unprinted.add(row.getLong(1)));
+    List<Publication> publication = publication(batch, published);
+    batch.execute("SET LOCAL enable_seqscan TO DEFAULT");
     Supplier<Database> database = database(batch);
     Map<Long, Schema> schemas = schemas(batch);
     Map<Long, Role> roles = roles(batch);
     List<Long> labelled = labelled(batch);
-    List<Publication> publication = publication(batch);
-    String ordered =
-        "SELECT nspname, relname " + USER_RELATIONS + "AND relkind %s ('i', 'I') ORDER BY 1, 2";
-    Supplier<List<Name>> relations =
-        names.list(batch, ordered.formatted("NOT IN"), row -> name(row, 1));
-    Supplier<List<Name>> indexes = names.list(batch, ordered.formatted("IN"), row -> name(row, 1));
-    Supplier<List<Unstreamed>> unstreamed =
-        names.list(
-            batch,
-            "SELECT nspname, relname, relkind = 'm' "
-                + USER_RELATIONS
-                + "AND relkind IN ('m', 'f') AND NOT relispartition ORDER BY 1, 2",
-            row ->
-                new Unstreamed(
-                    name(row, 1),
-                    row.getBoolean(3) ? "it is a materialized view" : "it is a foreign table"));
     RoutineReader routines = new RoutineReader(batch, code);
-    List<String> typeNames =
-        batch.list(
-            "SELECT DISTINCT typname FROM " + Fingerprint.OWN_TYPES + " ORDER BY 1",
-            row -> row.getString(1));
     batch.execute("COMMIT");
     Supplier<String> roleChanges = roleTraces.ask(batch);
     List<String> tracesAfter = tableTraces.ask(batch);
@@ -335,18 +326,29 @@ public final class CatalogReader {
 
     libraryChecks.join();
     tables.putAll(changedTables);
-    known = new Known(versions, columns, tables);
-    names.onRead();
+    known = new Known(rest.ofObjects(), versions, columns, tables, views, published);
     code.onRead();
-    ownTypeNames = List.copyOf(typeNames);
+    List<Name> names = new ArrayList<>();
+    List<Name> indexes = new ArrayList<>();
+    List<Unstreamed> unstreamed = new ArrayList<>();
+    long ground = 0;
+    for (RelationVersion relation : relations.versions().values()) {
+      if (relation.isUsers()) {
+        (relation.isAmong("iI") ? indexes : names).add(relation.name());
+        if (relation.isAmong("mf") && !relation.isPartition()) {
+          unstreamed.add(unstreamed(relation));
+        }
+        ground += relation.isAmong("vc") ? relation.definition() : relation.rules();
+      }
+    }
     return new ServerCatalog(
         database.get(),
         schemas,
-        relations.get(),
-        indexes.get(),
+        names,
+        indexes,
         tables,
-        unstreamed.get().stream().map(this::filtered).toList(),
-        views,
+        unstreamed,
+        List.copyOf(views.values()),
         types,
         routines.typeNames(),
         collations.finish(link),
@@ -361,17 +363,21 @@ public final class CatalogReader {
             : ServerZones.read(link, database.get().serverStart(), sealed),
         publication.isEmpty() ? null : publication.getFirst(),
         new Fingerprint(
-            describedIds,
-            roleChanges.get()
-                + TableTraces.between(tracesBefore, tracesAfter)
-                + sighting.get().hash()),
-        roleTraces.mightyChanges() + " " + ground.get() + " " + codeVersion,
-        sighting.get().snapshot(),
+            roleChanges.get() + TableTraces.between(tracesBefore, tracesAfter) + hash()),
+        "%d %s %s %d"
+            .formatted(
+                roleTraces.mightyChanges(),
+                rest.ofObjects(),
+                RoutineReader.withoutTables(code.version()),
+                ground),
+        relations.snapshot(),
         StoredQueries.NONE);
   }
 
   private static String usedIn(Map<Long, List<Attribute>> columns, Function<Attribute, Long> id) {
-    return arrayOf(columns.values().stream().flatMap(List::stream).map(id).distinct());
+    Set<Long> ids = new TreeSet<>();
+    columns.values().forEach(some -> some.forEach(column -> ids.add(id.apply(column))));
+    return arrayOf(ids.stream());
   }
 
   /** A query for the ids in its one parameter, and those that the changed relations have. */
@@ -418,12 +424,18 @@ public final class CatalogReader {
         batch.grouped(
             """
             SELECT polrelid, oid, polroles::int8[], polpermissive FROM pg_policy
-            WHERE polcmd IN ('r', '*') AND polqual IS NOT NULL ORDER BY polname
-            """,
+            WHERE polcmd IN ('r', '*') AND polqual IS NOT NULL AND polrelid = ANY (%s)
+            ORDER BY polname
+            """
+                .formatted(CHANGED),
             row -> new Policy(row.getLong(2), new TreeSet<>(ids(row, 3)), row.getBoolean(4)));
     Map<Long, List<Partition>> children =
         batch.grouped(
-            "SELECT inhparent, inhrelid, inhdetachpending, xmin FROM pg_inherits ORDER BY 2",
+            """
+            SELECT inhparent, inhrelid, inhdetachpending, xmin FROM pg_inherits
+            WHERE inhparent = ANY (%s) ORDER BY 2
+            """
+                .formatted(CHANGED),
             row -> new Partition(row.getLong(2), row.getBoolean(3), row.getString(4)));
     return batch.byId(
         """
@@ -478,23 +490,27 @@ public final class CatalogReader {
         });
   }
 
-  private static List<View> views(Batch batch, Map<Long, List<Attribute>> columns) {
-    return batch.list(
+  private static void readViews(
+      Batch batch, Map<Long, List<Attribute>> columns, Map<Long, View> into) {
+    batch.each(
         """
         SELECT c.oid, nspname, relname, relowner, EXISTS (
           SELECT FROM pg_options_to_table(reloptions)
           WHERE CASE option_name WHEN 'security_invoker' THEN option_value::bool END), %s
-        %s AND relkind = 'v'
+        %s AND relkind = 'v' AND c.oid = ANY (%s)
         """
-            .formatted(grantees("relacl", "acldefault('r', relowner)", "SELECT"), USER_RELATIONS),
+            .formatted(
+                grantees("relacl", "acldefault('r', relowner)", "SELECT"), USER_RELATIONS, CHANGED),
         row ->
-            new View(
+            into.put(
                 row.getLong(1),
-                name(row, 2),
-                row.getLong(4),
-                row.getBoolean(5),
-                new TreeSet<>(ids(row, 6)),
-                columns.getOrDefault(row.getLong(1), List.of())));
+                new View(
+                    row.getLong(1),
+                    name(row, 2),
+                    row.getLong(4),
+                    row.getBoolean(5),
+                    new TreeSet<>(ids(row, 6)),
+                    columns.getOrDefault(row.getLong(1), List.of()))));
   }
 
   private static void readColumns(Batch batch, Map<Long, List<Attribute>> into) {
@@ -623,16 +639,16 @@ public final class CatalogReader {
         row -> row.getLong(1));
   }
 
-  private List<Publication> publication(Batch batch) {
-    Map<Long, Published> tables =
-        batch.byId(
-            """
+  private List<Publication> publication(Batch batch, Map<Long, Published> tables) {
+    batch.each(
+        """
             SELECT prrelid, prqual IS NULL AND prattrs IS NULL AND %s = '0', r.oid
-            FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid WHERE pubname = ?
+            FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid
+            WHERE pubname = ? AND prrelid = ANY (%s)
             """
-                .formatted(SystemCatalog.remover("r.xmax")),
-            row -> new Published(row.getBoolean(2), row.getString(3)),
-            link.cluster().publication());
+            .formatted(SystemCatalog.remover("r.xmax"), REPUBLISHED),
+        row -> tables.put(row.getLong(1), new Published(row.getBoolean(2), row.getString(3))),
+        link.cluster().publication());
     return batch.list(
         """
             SELECT pubowner,

@@ -33,9 +33,11 @@ final class DefinitionsBuilder {
     this.server = server;
   }
 
-  static Definitions build(ServerCatalog server, List<TableVerdict> verdicts, List<Stored> served) {
+  static Definitions build(
+      ServerCatalog server, List<TableVerdict> verdicts, List<Stored> served, KeptEntries kept) {
+    kept.turnTo(server);
     DefinitionsBuilder builder = new DefinitionsBuilder(server);
-    builder.addRelations(verdicts, served);
+    builder.addRelations(verdicts, served, kept);
     return new Definitions(
         server.database().serverVersion(),
         server.roles().values().stream()
@@ -70,7 +72,7 @@ final class DefinitionsBuilder {
     return printed == null ? function : function.withQuery(FunctionBodies.ofPrinted(printed));
   }
 
-  private void addRelations(List<TableVerdict> verdicts, List<Stored> served) {
+  private void addRelations(List<TableVerdict> verdicts, List<Stored> served, KeptEntries kept) {
     server.relations().forEach(name -> put(name, PassedThrough.OTHER));
     server.indexes().forEach(name -> put(name, PassedThrough.INDEX));
     Set<Long> servedIds =
@@ -90,7 +92,8 @@ final class DefinitionsBuilder {
     for (Stored stored : served) {
       Relation table = server.tables().get(stored.source().table().oid());
       if (table != null && table.name().equals(stored.source().table().name())) {
-        put(table.name(), table(table, stored.source().keyColumns()));
+        List<Integer> key = stored.source().keyColumns();
+        put(table.name(), kept.of(table, key, () -> table(table, key)));
       }
     }
   }

@@ -221,13 +221,23 @@ final class RoutineReader {
           + Fingerprint.hashOf(
               SystemCatalog.writersIn(Group.CODE, Group.SMALL_CODE),
               """
-              xmin FROM pg_attribute WHERE attnum > 0 AND attrelid = ANY (ARRAY(
-                SELECT (SELECT coalesce((SELECT typrelid FROM pg_type WHERE oid = t.typelem), typrelid)
+              writer FROM unnest(ARRAY(
+                SELECT DISTINCT (SELECT coalesce((SELECT typrelid FROM pg_type WHERE oid = t.typelem), typrelid)
                   FROM pg_type t WHERE oid = refobjid)
-                FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND deptype = 'n'))
+                FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND deptype = 'n' ORDER BY 1)) relation,
+              LATERAL (SELECT xmin FROM pg_attribute WHERE attrelid = relation AND attnum > 0
+                ORDER BY attnum) columns (writer)
               """)
           + " || '/' || "
-          + Fingerprint.hashOf(List.of("xmin FROM pg_type"));
+          + Fingerprint.hashOf(
+              List.of(
+                  "xmin FROM pg_type WHERE oid < 16384",
+                  // The type of a table's rows counts only as the namesake of another.
+                  """
+                  xmin FROM pg_type WHERE typname = ANY (ARRAY(
+                    SELECT unnest(ARRAY[typname, (SELECT typname FROM pg_type WHERE oid = t.typarray)])
+                    FROM pg_type t WHERE typrelid = 0 AND typinput <> 'array_in'::regproc))
+                  """));
 
   private final FunctionReader functions;
   private final Supplier<List<Name>> typeNames;

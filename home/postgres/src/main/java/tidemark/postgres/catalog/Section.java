@@ -21,16 +21,11 @@ final class Section {
     batch.each(versionSql, row -> version = row.getString(1));
   }
 
-  /**
-   * Gives the rows after {@link #onRead}. The query is sent even if it is not to run, so that the
-   * batch has one text, whose plans PostgreSQL keeps.
-   */
+  /** Gives the rows after {@link #onRead}. */
   @SuppressWarnings("unchecked")
   <T> Supplier<List<T>> list(Batch batch, String sql, Link.RowReader<T> reader) {
-    boolean isDue = !version.equals(keptVersion);
-    List<T> rows = batch.list("SELECT * FROM (" + sql + ") wanted WHERE ?", reader, isDue);
-    if (isDue) {
-      newRows.put(sql, rows);
+    if (!version.equals(keptVersion)) {
+      newRows.put(sql, batch.list(sql, reader));
     }
     return () -> (List<T>) Objects.requireNonNull(keptRows.get(sql));
   }

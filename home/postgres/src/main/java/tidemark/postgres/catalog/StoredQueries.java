@@ -1,10 +1,11 @@
 package tidemark.postgres.catalog;
 
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.postgres.connect.Batch;
@@ -16,7 +17,7 @@ import tidemark.postgres.connect.Link;
  *
  * <p>PostgreSQL prints them from its latest catalog, whatever the snapshot, and locks their tables
  * to do so. So they are read after the rest, but for those of locked tables, and count only if the
- * fingerprint has not moved.
+ * fingerprint has not moved. A text is kept until its relation changes, or something that it names.
  *
  * @param isWhole false if a later reading may give more
  */
@@ -30,9 +31,6 @@ public record StoredQueries(
       new StoredQueries(Map.of(), Map.of(), Map.of(), Map.of(), true);
 
   private static final Logger LOG = LoggerFactory.getLogger(StoredQueries.class);
-
-  private static final StoredQueries UNREAD =
-      new StoredQueries(Map.of(), Map.of(), Map.of(), Map.of(), false);
 
   private static final List<String> SETTINGS =
       List.of(
@@ -86,10 +84,52 @@ public record StoredQueries(
     return columns.getOrDefault(table << Short.SIZE | column, "");
   }
 
-  /** The functions' ids are given as an array's text. */
-  static StoredQueries read(Link link, Fingerprint fingerprint, String functions)
-      throws SQLException {
+  /**
+   * A query for the relations that have a text which names one of these, or the type of its rows.
+   */
+  static String naming(String relations) {
+    return """
+    WITH named (class, oid) AS (SELECT 'pg_class'::regclass, unnest(%1$s)
+      UNION ALL SELECT 'pg_type'::regclass, unnest(ARRAY[t.oid, typarray])
+      FROM pg_class c JOIN pg_type t ON t.oid = reltype WHERE c.oid = ANY (%1$s))
+    SELECT CASE classid
+      WHEN 'pg_rewrite'::regclass THEN (SELECT ev_class FROM pg_rewrite WHERE oid = objid)
+      WHEN 'pg_policy'::regclass THEN (SELECT polrelid FROM pg_policy WHERE oid = objid)
+      WHEN 'pg_attrdef'::regclass THEN (SELECT adrelid FROM pg_attrdef WHERE oid = objid)
+      WHEN 'pg_class'::regclass THEN objid END
+    FROM named, LATERAL (SELECT classid, objid FROM pg_depend
+      WHERE refclassid = class AND refobjid = named.oid OFFSET 0) dependant
+    """
+        .formatted(relations);
+  }
 
+  /** These texts, less the functions' and those of the relations that are due or have gone. */
+  StoredQueries without(Set<Long> due, ServerCatalog catalog) {
+    Map<Long, String> keptViews = new HashMap<>();
+    catalog.views().stream()
+        .map(ServerCatalog.View::oid)
+        .filter(oid -> !due.contains(oid) && views.containsKey(oid))
+        .forEach(oid -> keptViews.put(oid, views.get(oid)));
+    Map<Long, String> keptPolicies = new HashMap<>();
+    for (ServerCatalog.Relation table : catalog.tables().values()) {
+      for (ServerCatalog.Policy policy : table.policies()) {
+        if (!due.contains(table.oid()) && policies.containsKey(policy.oid())) {
+          keptPolicies.put(policy.oid(), policies.get(policy.oid()));
+        }
+      }
+    }
+    Map<Long, String> keptColumns = new HashMap<>(columns);
+    keptColumns.keySet().removeIf(id -> due.contains(id >> Short.SIZE));
+    return new StoredQueries(keptViews, keptPolicies, Map.of(), keptColumns, true);
+  }
+
+  /** The same, with a note that more is to be had. */
+  StoredQueries incomplete() {
+    return new StoredQueries(views, policies, functions, columns, false);
+  }
+
+  /** These texts and those of some more relations and functions, whose ids are arrays' texts. */
+  StoredQueries plus(Link link, String relations, String functionIds) throws SQLException {
     Batch batch = new Batch();
     batch.execute("BEGIN READ ONLY");
     SETTINGS.forEach(setting -> batch.execute("SET LOCAL " + setting));
@@ -101,10 +141,10 @@ public record StoredQueries(
                     Kind.valueOf(row.getString(1)),
                     row.getLong(2),
                     Objects.requireNonNullElse(row.getString(3), "")),
-            fingerprint.relations(),
-            fingerprint.relations(),
-            functions,
-            fingerprint.relations());
+            relations,
+            relations,
+            functionIds,
+            relations);
     batch.execute("ROLLBACK");
     try {
       batch.run(link);
@@ -115,21 +155,21 @@ public record StoredQueries(
         LOG.warn(
             "Cannot read views and policies, so they are passed through: {}", Link.describe(e));
       }
-      return UNREAD;
+      return incomplete();
     }
-    return fingerprint.hash().equals(TableTraces.in(fingerprint) + fingerprint.look(link).hash())
-        ? new StoredQueries(
-            byId(texts, Kind.VIEW),
-            byId(texts, Kind.POLICY),
-            byId(texts, Kind.FUNCTION),
-            byId(texts, Kind.COLUMN),
-            texts.stream().noneMatch(text -> text.sql.isEmpty()))
-        : UNREAD;
+    return new StoredQueries(
+        with(views, texts, Kind.VIEW),
+        with(policies, texts, Kind.POLICY),
+        with(functions, texts, Kind.FUNCTION),
+        with(columns, texts, Kind.COLUMN),
+        texts.stream().noneMatch(text -> text.sql.isEmpty()));
   }
 
-  private static Map<Long, String> byId(List<Text> texts, Kind kind) {
-    return texts.stream()
+  private static Map<Long, String> with(Map<Long, String> kept, List<Text> texts, Kind kind) {
+    Map<Long, String> all = new HashMap<>(kept);
+    texts.stream()
         .filter(text -> text.kind == kind && !text.sql.isEmpty())
-        .collect(Collectors.toMap(Text::id, Text::sql));
+        .forEach(text -> all.put(text.id, text.sql));
+    return all;
   }
 }

@@ -17,7 +17,7 @@ public record SystemCatalog(String name, Group group, String relationColumn, Str
   public enum Group {
     /** PostgreSQL announces a change to the relation. */
     RELATIONS,
-    /** It announces one to a routine, an operator or a schema. Types have wires of their own. */
+    /** It announces one to a routine, an operator or a schema. A glance hashes the others. */
     CODE,
     /** Nothing announces it, so each glance hashes these few rows. */
     SMALL,
@@ -100,10 +100,12 @@ public record SystemCatalog(String name, Group group, String relationColumn, Str
    * Those that decide which rows a query gives, and whose changes PostgreSQL announces only if its
    * own commands make them. Each glance hashes them whole, so as to see a superuser's UPDATE.
    */
-  static final List<String> UNANNOUNCED_WRITERS =
-      Stream.of("pg_inherits", "pg_partitioned_table", "pg_policy", "pg_range", "pg_rewrite")
-          .map(name -> whole(name, Group.SMALL).writers())
-          .toList();
+  static final List<String> DECISIVE =
+      List.of("pg_inherits", "pg_partitioned_table", "pg_policy", "pg_rewrite");
+
+  boolean isDecisive() {
+    return DECISIVE.contains(name);
+  }
 
   /** A query for the writers of the rows of each catalog in some groups, without its SELECT. */
   static List<String> writersIn(Group... groups) {
@@ -114,14 +116,22 @@ public record SystemCatalog(String name, Group group, String relationColumn, Str
     return ALL.stream().filter(catalog -> Set.of(groups).contains(catalog.group));
   }
 
+  /** Likewise for those of some names. */
+  static List<String> writersOf(List<String> names) {
+    return ALL.stream()
+        .filter(each -> names.contains(each.name))
+        .map(SystemCatalog::writers)
+        .toList();
+  }
+
   private String writers() {
-    return "%s FROM %s WHERE %s"
-        .formatted(
-            name.startsWith("pg_publication")
-                ? "ARRAY[xmin, %s]".formatted(remover("xmax"))
-                : "xmin",
-            name,
-            condition);
+    String writer = writer().equals("xmin") ? "xmin" : "ARRAY[%s]".formatted(writer());
+    return "%s FROM %s WHERE %s".formatted(writer, name, condition);
+  }
+
+  /** One or two columns with the ids of transactions. */
+  String writer() {
+    return name.startsWith("pg_publication") ? "xmin, " + remover("xmax") : "xmin";
   }
 
   /**

@@ -35,12 +35,13 @@ public final class Translation {
       List<Stored> stored,
       List<Stored> served,
       long walOffset,
-      int nextId) {
+      int nextId,
+      KeptEntries kept) {
     return Catalog.mirroring(
         new Origin(
             server.database().name(),
             walOffset,
-            DefinitionsBuilder.build(server, verdicts, served)),
+            DefinitionsBuilder.build(server, verdicts, served, kept)),
         nextId,
         stored.stream().map(Stored::table).toList());
   }
@@ -60,7 +61,7 @@ public final class Translation {
         tables.add(new Stored(source, table(source, indexes, _ -> null, List.of())));
       }
     }
-    return catalog(server, verdicts, tables, tables, 0, nextId);
+    return catalog(server, verdicts, tables, tables, 0, nextId, new KeptEntries());
   }
 
   /** The first indexes of the tables to which names lead. */

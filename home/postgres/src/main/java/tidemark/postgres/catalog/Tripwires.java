@@ -11,12 +11,13 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
+import tidemark.postgres.catalog.RelationWatch.Depth;
 import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
 
 /**
- * Spares most looks at the {@link Fingerprint}, whose cost grows with the catalog. It also notices
- * what no snapshot can show: something that was made and dropped between two looks.
+ * Tells which parts of the {@link Fingerprint} a look has to work out again, if any. It also
+ * notices what no snapshot can show: something that was made and dropped between two looks.
  *
  * <p>PostgreSQL tells all of its processes of each change to the catalog, so that they discard what
  * they have cached. Four of those caches are emptied by any change of their kind, and a statement
@@ -32,14 +33,13 @@ import tidemark.postgres.connect.Link;
  *       (plancache.c), which gives the literal {@code 'now'} a new value.
  * </ul>
  *
- * <p>The remaining catalogs are small, and are hashed each time. Of the types, that goes only for
- * the newest, those that users have declared, and those that share a name with one that is known
- * and so could hide it. A transaction sends its word after it has become visible, but before it
- * lets go of its locks, so a first statement looks for one that is in between. It also looks for
- * one that is altering a publication, which the stream obeys before either.
+ * <p>The remaining catalogs are small, and are hashed each time. A transaction sends its word after
+ * it has become visible, but before it lets go of its locks, so a first statement looks for one
+ * that is in between. It also looks for one that is altering a publication, which the stream obeys
+ * before either.
  *
  * <p>A superuser can edit some large catalogs, such as {@code pg_trigger}, and trip nothing. So a
- * <b>sweep</b> hashes them all now and then.
+ * <b>sweep</b> hashes those now and then.
  */
 public final class Tripwires {
   /** No document promises any of this, so it is trusted only as far as the tests have run. */
@@ -50,8 +50,8 @@ public final class Tripwires {
 
   private static final long DICTIONARIES_REST_NANOS = Scheduler.SECONDS;
 
-  /** It keeps the sweeps of a large catalog under 2% of one of PostgreSQL's cores. */
-  private static final int REST_PER_SWEEP = 50;
+  /** It keeps the sweeps of a large catalog under 1% of one of PostgreSQL's cores. */
+  private static final int REST_PER_SWEEP = 100;
 
   /** In the place of the id of a transaction that holds the locks of a migration. */
   private static final long ALTERS_PUBLICATION = 0;
@@ -87,18 +87,19 @@ public final class Tripwires {
         GROUP BY virtualtransaction HAVING bool_or(locktype IN ('relation', 'object'))),
         ARRAY(SELECT transactionid::text::int8 FROM pg_lock_status()
           WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND granted);
-      SELECT %s, %s,
-        concat(%s, %s, ARRAY(SELECT xmin FROM pg_type WHERE typname = ANY (?::name[])),
-          (SELECT max(oid) FROM pg_type)), %s, %%s;
+      SELECT %s, %s, concat(%s, %s, %s), %s, %%s, %s;
       EXECUTE tidemark_analysed
       """
           .formatted(
               RELATION_WIRE,
               ROUTINE_WIRE,
-              Fingerprint.SMALL_CATALOGS,
+              Fingerprint.SMALL_BUT_ROLES,
+              Fingerprint.ROLES,
               Fingerprint.hashOf(
-                  SystemCatalog.UNANNOUNCED_WRITERS, "xmin FROM " + Fingerprint.OWN_TYPES),
-              TEXT_SEARCH_WIRE);
+                  SystemCatalog.writersOf(List.of("pg_depend", "pg_range", "pg_type"))),
+              TEXT_SEARCH_WIRE,
+              Fingerprint.hashOf(
+                  SystemCatalog.DECISIVE.stream().map("xmin FROM "::concat).toList()));
 
   private static final String QUERY = GLANCE.formatted(RoleTraces.WIRES);
 
@@ -119,6 +120,7 @@ public final class Tripwires {
    * @param snapshot it shows a transaction only if that has also sent word of its changes
    * @param micros PostgreSQL's time since 1970, just after the snapshot
    * @param mayHaveChanged the catalog, since that connection's last glance
+   * @param mayRestHaveChanged likewise, in what belongs to no relation
    * @param mayRolesHaveChanged likewise, or their memberships
    * @param endedNanos no earlier than PostgreSQL answered
    */
@@ -127,6 +129,7 @@ public final class Tripwires {
       long micros,
       Set<Stir> stirs,
       boolean mayHaveChanged,
+      boolean mayRestHaveChanged,
       boolean mayRolesHaveChanged,
       long endedNanos) {}
 
@@ -146,6 +149,8 @@ public final class Tripwires {
 
   /** When that began. */
   private long currentNanos;
+
+  private boolean isRestDue = true;
 
   /** Asking for their traces looks up every role, which a temporary table should not cause. */
   private boolean areRolesDue = true;
@@ -187,14 +192,16 @@ public final class Tripwires {
     currentNanos = System.nanoTime();
     Batch batch = new Batch();
     List<String> tracesBefore = reader.tableTraces.ask(batch);
-    Supplier<Fingerprint.Sighting> sighting = Fingerprint.ask(batch);
+    reader.refresh(batch, Depth.ANNOUNCED, isRestDue);
+    isRestDue = false;
+    batch = new Batch();
+    batch.execute("COMMIT");
     Supplier<String> roles = areRolesDue ? roleTraces.ask(batch) : roleTraces::text;
     List<String> tracesAfter = reader.tableTraces.ask(batch);
     batch.run(link);
     rolesNanos = areRolesDue ? currentNanos : rolesNanos;
     areRolesDue = false;
-    String hash =
-        roles.get() + TableTraces.between(tracesBefore, tracesAfter) + sighting.get().hash();
+    String hash = roles.get() + TableTraces.between(tracesBefore, tracesAfter) + reader.hash();
     current = hash.equals(known.hash()) ? known : null;
     return new Fingerprint.Sighting(snapshot, hash);
   }
@@ -217,7 +224,7 @@ public final class Tripwires {
     if (startNanos - nextSweepNanos < 0) {
       return true;
     }
-    String withoutTraces = known.look(link).hash();
+    String withoutTraces = reader.hashAfter(Depth.SWEPT);
     long restNanos = REST_PER_SWEEP * (System.nanoTime() - startNanos);
     nextSweepNanos =
         System.nanoTime() + Math.clamp(restNanos, LEAST_SWEEP_REST_NANOS, MOST_SWEEP_REST_NANOS);
@@ -241,6 +248,7 @@ public final class Tripwires {
       current = null;
       areRolesDue = true;
     }
+    isRestDue |= glance.mayRestHaveChanged;
     stirs.addAll(glance.stirs);
     micros = glance.micros;
     glanced = glance.snapshot;
@@ -271,11 +279,11 @@ public final class Tripwires {
   }
 
   /** Those of one connection to the same server, which may have a thread of its own. */
-  public final class Wires {
+  public static final class Wires {
     private final Link connection;
     private String analysed = "";
     private String smallCatalogs = "";
-    private List<String> boundNames = List.of();
+    private String decisive = "";
 
     public Wires(Link link) throws SQLException {
       connection = link;
@@ -289,20 +297,9 @@ public final class Tripwires {
 
     private Glance glance(String query) throws SQLException {
       try (PreparedStatement statement = connection.jdbc().prepareStatement(query)) {
-        bind(statement);
         statement.execute();
         return read(statement);
       }
-    }
-
-    private void bind(PreparedStatement statement) throws SQLException {
-      List<String> names = reader.ownTypeNames;
-      if (!names.equals(boundNames)) {
-        // A type may have lost its name again before it was first asked after.
-        smallCatalogs = "";
-      }
-      boundNames = names;
-      statement.setObject(1, names.toArray(String[]::new));
     }
 
     private Glance read(PreparedStatement statement) throws SQLException {
@@ -325,14 +322,17 @@ public final class Tripwires {
       boolean roles =
           isInDoubt || !row.getBoolean(3) || Wire.hasTripped(row, 11) || Wire.hasTripped(row, 14);
       smallCatalogs = row.getString(7);
+      boolean definitions = !row.getString(17).equals(decisive);
+      decisive = row.getString(17);
       statement.getMoreResults();
       String now = rowOf(statement).getString(1);
       if (routines || !now.equals(analysed)) {
         stirred.add(Stir.ROUTINES);
       }
       analysed = now;
-      boolean mayHaveChanged = roles || others || !stirred.isEmpty();
-      return new Glance(announced, seenMicros, stirred, mayHaveChanged, roles, System.nanoTime());
+      boolean rest = roles || others || stirred.contains(Stir.ROUTINES);
+      boolean any = rest || !stirred.isEmpty() || definitions;
+      return new Glance(announced, seenMicros, stirred, any, rest, roles, System.nanoTime());
     }
   }
 }

@@ -66,6 +66,16 @@ public final class Batch {
     return groups;
   }
 
+  /**
+   * Has PostgreSQL use indexes for what is added meanwhile, inside a transaction. A plan is kept,
+   * and may date from when its tables were small.
+   */
+  public void byIndexes(Runnable adding) {
+    execute("SET LOCAL enable_seqscan = off");
+    adding.run();
+    execute("SET LOCAL enable_seqscan TO DEFAULT");
+  }
+
   public void run(Link link) throws SQLException {
     try (PreparedStatement statement = link.jdbc().prepareStatement(String.join(";", statements))) {
       for (int i = 0; i < allArguments.size(); i++) {

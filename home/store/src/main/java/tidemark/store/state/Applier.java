@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import tidemark.log.SchemaChange;
 import tidemark.origin.Epochs;
 import tidemark.origin.History;
 import tidemark.origin.LogMark;
@@ -170,7 +171,7 @@ public final class Applier {
     runs.keepUp();
     try (Storage.Edits edits = storage.edit()) {
       if (batch.catalog().length > 0) {
-        changeCatalog(edits, batch.catalog());
+        changeCatalog(edits, batch);
       }
       LogEntry.Mirrored mirrored = batch.mirrored();
       if (mirrored != null) {
@@ -221,10 +222,15 @@ public final class Applier {
     promoted.forEach(runs::fold);
   }
 
-  private void changeCatalog(Storage.Edits edits, byte[] encoded) {
-    Catalog catalog = Catalog.decode(encoded);
+  private void changeCatalog(Storage.Edits edits, Batch batch) {
+    // With thousands of tables, the sites' patch is far quicker to apply than the whole to decode.
+    Catalog catalog =
+        batch.mirrored() != null
+                && batch.frame().records().getFirst() instanceof SchemaChange change
+            ? change.applyTo(plans.catalog())
+            : Catalog.decode(batch.catalog());
     plans.catalog().indexesMissingFrom(catalog).forEach(indexId -> empty(edits, indexId));
-    Meta.putCatalog(edits, encoded);
+    Meta.putCatalog(edits, batch.catalog());
     plans.retire();
     plans = new Plans(catalog);
   }

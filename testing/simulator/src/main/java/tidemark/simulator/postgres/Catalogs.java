@@ -86,7 +86,7 @@ final class Catalogs {
             "text"),
         DifferingZones.NONE,
         new ServerCatalog.Publication(ROLE, true, false, "1", published),
-        new Fingerprint("", fingerprint(server)),
+        new Fingerprint(fingerprint(server)),
         contents.namesVersion() + " " + tables.keySet(),
         server.snapshot(),
         StoredQueries.NONE);

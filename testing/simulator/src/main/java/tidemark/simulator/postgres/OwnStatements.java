@@ -94,9 +94,21 @@ final class OwnStatements {
     Stream<Table> tables = contents.tables().values().stream();
     if (sql.contains("'now'::timestamptz")) {
       return one(0, 0, true, server.printedPosition(), contents.catalogVersion(), 0, 0, 0, xid, 0);
-    } else if (sql.startsWith("WITH relations") && sql.contains("pg_current_wal_insert_lsn")) {
+    } else if (sql.contains("AS routines")) {
       return one(contents.catalogVersion(), 0, server.printedPosition());
-    } else if (sql.startsWith("WITH relations")) {
+    } else if (sql.startsWith("WITH news")) {
+      // As on an untried version, every relation is read each time.
+      return one("%1$d:%1$d:".formatted(xid), false, new Long[0], 1, 1);
+    } else if (sql.contains("GROUP BY relation")) {
+      long version = contents.catalogVersion();
+      return tables
+          .map(table -> row(table.oid, "public", table.name, "r", false, 0, 0, version, 0, 0, 0, 0))
+          .toList();
+    } else if (sql.startsWith("SELECT relation FROM")
+        || sql.contains("AS watchable")
+        || sql.contains("'pg_sequence'")) {
+      return NONE;
+    } else if (sql.startsWith("SELECT r.oid, relname")) {
       return tables.map(OwnStatements::stamped).toList();
     } else if (sql.startsWith("WITH definitions")) {
       return one(0);

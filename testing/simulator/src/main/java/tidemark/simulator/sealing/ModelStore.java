@@ -94,7 +94,7 @@ final class ModelStore implements Target {
 
   @Override
   public Fingerprint fingerprint() {
-    return new Fingerprint("", catalog.toString());
+    return new Fingerprint(catalog.toString());
   }
 
   @Override
