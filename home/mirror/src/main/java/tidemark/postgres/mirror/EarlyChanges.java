@@ -107,6 +107,15 @@ final class EarlyChanges implements StreamWatcher {
     return new Form(table, mirrored != null && isReliable ? mirrored.unalteredDecoder() : null);
   }
 
+  /** A large commit's seal is slow, so a gap for its table would hold up the readers of all. */
+  @Override
+  public void onUnfinished(long leaf) {
+    Forms current = forms;
+    if (current == null || !current.byLeaf.containsKey(leaf)) {
+      undescribed.add(leaf);
+    }
+  }
+
   @Override
   public void onCommit(StreamedCommit commit) {
     Forms current = forms;

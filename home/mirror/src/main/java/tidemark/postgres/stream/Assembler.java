@@ -101,6 +101,11 @@ public final class Assembler {
     }
   }
 
+  /** Those that have been changed so far by the transaction whose block is being read. */
+  Set<Long> tablesOfBlock() {
+    return Objects.requireNonNull(current).layouts.keySet();
+  }
+
   /** Any thread may call it. */
   @Nullable Preview pollPreview() {
     return previews.poll();

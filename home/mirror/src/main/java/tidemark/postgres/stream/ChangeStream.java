@@ -187,6 +187,9 @@ public final class ChangeStream implements AutoCloseable {
   }
 
   private void take(ByteBuffer message) throws InterruptedException {
+    if (message.get(message.position()) == 'E') {
+      assembler.tablesOfBlock().forEach(watcher::onUnfinished);
+    }
     StreamedCommit commit = assembler.accept(message);
     long nowNanos = System.nanoTime();
     assembler.onRead(message.getLong(1), nowNanos);

@@ -11,6 +11,9 @@ public interface StreamWatcher {
         public void onReached(long position) {}
       };
 
+  /** A transaction that is still running has changed this table or partition. */
+  default void onUnfinished(long leaf) {}
+
   /** It is called before anyone can poll the commit. */
   void onCommit(StreamedCommit commit);
 

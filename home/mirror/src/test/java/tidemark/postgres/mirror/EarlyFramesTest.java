@@ -29,6 +29,7 @@ class EarlyFramesTest extends MirrorTest {
     configure("autovacuum", "off");
     app.run(
         "CREATE TABLE t (id int PRIMARY KEY, queue int)",
+        "CREATE TABLE unwritten (id int PRIMARY KEY)",
         "CREATE INDEX ON t (queue)",
         "INSERT INTO t VALUES (1, 1), (2, 2), (3, 3)");
     setUp();
@@ -46,6 +47,7 @@ class EarlyFramesTest extends MirrorTest {
             frames.add(frame);
           }
         });
+    assertMirrored("SELECT * FROM unwritten");
     // The first seal serves the table, the next describes it, and the last has all that was missed.
     for (int round = 0; round < 3; round++) {
       app.run("UPDATE t SET queue = 3 WHERE id = 3");
@@ -124,6 +126,16 @@ class EarlyFramesTest extends MirrorTest {
     sealing.countDown();
     assertMirrored("SELECT * FROM t ORDER BY id");
     assertEquals("8 to 9", told("UPDATE t SET queue = 9 WHERE id = 2"));
+  }
+
+  @Test
+  void aLargeTransactionLeavesNoGapThoughItIsTheFirstToWriteItsTable() throws Exception {
+    sealing.countDown();
+    app.run("BEGIN", "INSERT INTO unwritten SELECT generate_series(1, 15000)");
+    // A seal is answered just before its tables are described.
+    home.prove();
+    home.prove();
+    assertEquals(WHOLE_TABLE, told("SELECT 1"));
   }
 
   @Test
