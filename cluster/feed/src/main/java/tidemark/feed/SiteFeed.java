@@ -143,6 +143,11 @@ public final class SiteFeed implements Feed, SiteRelay {
   }
 
   @Override
+  public long provedTs() {
+    return freshness.proofs().newestTs();
+  }
+
+  @Override
   public long watermark(int partition) {
     return log == null ? 0 : log.watermark(partition);
   }

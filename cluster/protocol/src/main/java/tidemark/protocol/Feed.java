@@ -59,6 +59,9 @@ public interface Feed extends HomeRoute {
   /** The site's live caches, this one included. Only a hint. */
   List<Peer> members();
 
+  /** The timestamp of the newest proof, or 0. Any thread may ask. */
+  long provedTs();
+
   /** What {@code now()} gives in the built-in database, or 0. A far site adds the way to home. */
   default long nowMicros() {
     return homeMicros();

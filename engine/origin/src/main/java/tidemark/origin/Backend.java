@@ -66,6 +66,11 @@ public interface Backend {
     task.run();
   }
 
+  /** Whether home, which is in touch, has yet to seal a timestamp. Any thread may ask. */
+  default boolean isAheadOfHome(long ts) {
+    return false;
+  }
+
   /** See {@link tidemark.log.EarlyLog#commitTsOf}. Any thread may ask. */
   default long commitTsOf(int xid) {
     return 0;

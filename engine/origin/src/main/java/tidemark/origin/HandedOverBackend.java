@@ -22,6 +22,12 @@ public final class HandedOverBackend implements Backend {
    */
   private static final long EARLY_PATIENCE_NANOS = 20 * Scheduler.MILLIS;
 
+  /**
+   * They are awaited for this long while home itself is behind, as in a bulk update or a change of
+   * leader. Home could answer only after its seal, which comes later still.
+   */
+  private static final long HOME_BEHIND_NANOS = 1_200 * Scheduler.MILLIS;
+
   private record Waiting(
       Read read,
       LongSupplier enoughTs,
@@ -99,6 +105,10 @@ public final class HandedOverBackend implements Backend {
     long reachedTs = backend.reachedTs();
     long nowNanos = clock.nowNanos();
     for (Waiting each : due) {
+      if (waitsForHome(each, reachedTs, nowNanos)) {
+        awaitEarly(each, reachedTs);
+        continue;
+      }
       Read read = each.read.asOf(Math.min(each.read.token(), each.enoughTs.getAsLong()));
       if (reachedTs < read.token() && nowNanos - each.sinceNanos < EARLY_PATIENCE_NANOS) {
         awaitEarly(each, reachedTs);
@@ -106,6 +116,14 @@ public final class HandedOverBackend implements Backend {
         handOver(here.remainderOf(read), nowNanos - each.beganNanos, each.reply, true);
       }
     }
+  }
+
+  private boolean waitsForHome(Waiting waiting, long reachedTs, long nowNanos) {
+    long token = waiting.read.token();
+    return reachedTs < token
+        && nowNanos - waiting.sinceNanos >= EARLY_PATIENCE_NANOS
+        && nowNanos - waiting.beganNanos < HOME_BEHIND_NANOS
+        && backend.isAheadOfHome(token);
   }
 
   @Override

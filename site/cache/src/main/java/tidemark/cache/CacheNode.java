@@ -292,6 +292,11 @@ public final class CacheNode implements Backend {
   }
 
   @Override
+  public boolean isAheadOfHome(long ts) {
+    return feed.provedTs() < ts && feed.hasFreshProof();
+  }
+
+  @Override
   public long commitTsOf(int xid) {
     Holdings held = holdings;
     return held == null ? 0 : held.early.commitTsOf(xid);
