@@ -165,7 +165,7 @@ public final class LogPoint {
    */
   public @Nullable List<KeyChange> missedBy(
       Scanned one, ScanFilters filters, long afterTs, long throughTs) {
-    List<IndexBulk> bulks = bulksBetween(one.range().indexId(), afterTs, throughTs);
+    List<IndexBulk> bulks = bulksBetween(one.range().indexId(), afterTs, closedTs);
     if (bulks == null
         || bulks.stream()
             .anyMatch(bulk -> bulk.firstTs() <= throughTs && bulk.affects(one, filters))) {

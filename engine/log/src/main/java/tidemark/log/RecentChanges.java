@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -69,8 +69,8 @@ public final class RecentChanges {
   /** When an index last went, and its changes with it. */
   private volatile long removalTs;
 
-  /** The timestamps of the last schema changes. */
-  private final NavigableSet<Long> schemaChanges = new ConcurrentSkipListSet<>();
+  /** The timestamps of the last schema changes, each with the close before it. */
+  private final NavigableMap<Long, Long> schemaChanges = new ConcurrentSkipListMap<>();
 
   /** Schema changes up to this have been forgotten. */
   private volatile long forgottenSchemaTs;
@@ -135,17 +135,18 @@ public final class RecentChanges {
   }
 
   private void noteSchemaChange(long ts) {
-    schemaChanges.add(ts);
+    schemaChanges.putIfAbsent(ts, Math.min(closedTs, ts - 1));
     if (schemaChanges.size() > MAX_SCHEMA_CHANGES) {
-      forgottenSchemaTs = schemaChanges.first();
+      forgottenSchemaTs = schemaChanges.firstKey();
       schemaChanges.remove(forgottenSchemaTs);
     }
   }
 
   /** Whether a schema change may lie after one timestamp and no later than another. */
   boolean mayHaveSchemaChange(long afterTs, long throughTs) {
-    Long next = schemaChanges.higher(afterTs);
-    return (next != null && next <= throughTs) || forgottenSchemaTs > afterTs;
+    // It bears its seal's timestamp, and may have committed anywhere since the seal before.
+    Map.Entry<Long, Long> next = schemaChanges.higherEntry(afterTs);
+    return (next != null && next.getValue() < throughTs) || forgottenSchemaTs > afterTs;
   }
 
   private void append(Passing passing) {

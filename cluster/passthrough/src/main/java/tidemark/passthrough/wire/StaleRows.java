@@ -20,6 +20,8 @@ public record StaleRows(
     EXISTING,
     /** Leave a row of its own making with these values. */
     WRITTEN,
+    /** The same. If the row is not there, the site's log has to say who has removed it. */
+    REMOVABLE,
     /** Insert one. */
     INSERTED
   }

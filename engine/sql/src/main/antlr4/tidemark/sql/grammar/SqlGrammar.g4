@@ -243,7 +243,7 @@ primary
   : (INTEGER | DECIMAL | STRING | NULL | TRUE | FALSE)                        # literal
   | PARAMETER                                                                 # parameter
   | DEFAULT                                                                   # defaultValue
-  | NILADIC (OPEN CLOSE)?                                                     # niladic
+  | NILADIC (OPEN expressions? CLOSE)?                                        # niladic
   | INTERVAL STRING intervalField?                                            # interval
   | typeName modifiers? zone? (STRING | PARAMETER)                            # typedLiteral
   | EXISTS subselect                                                          # exists

@@ -201,6 +201,9 @@ final class Functions {
   }
 
   private Expr now(SqlType type) {
+    if (!arguments.isEmpty() && name.matches("current_timestamp|localtimestamp")) {
+      throw Errors.unsupported(name + " with a precision");
+    }
     taking();
     if (compilation.spansTime()) {
       throw Refusal.because("it reads the clock inside a transaction, and not just to compare it");

@@ -148,10 +148,17 @@ public final class Imprint {
             .allMatch(i -> after.get(columns.get(i)).admits(values.get(i)));
   }
 
-  /** The primary key of the one row that it updates in place; null if it may do anything else. */
-  public byte @Nullable [] updatedKey() {
-    KeyRange row = onlyRow();
-    return row == null || reorders[0] ? null : row.low();
+  /** The primary keys of the rows that it may update. Null if it does not list them. */
+  public @Nullable List<byte[]> updatedKeys() {
+    if (before.isEmpty() || after.isEmpty()) {
+      return List.of();
+    }
+    List<Integer> columns = table.primaryKey().columns();
+    List<KeyRange> rows = Bounds.ranges(before, table.primaryKey(), columns);
+    boolean areKeys =
+        columns.stream().allMatch(column -> before.get(column) instanceof Bounds.Among)
+            && Keys.countColumns(rows.getFirst().low()) == columns.size();
+    return areKeys ? rows.stream().map(KeyRange::low).toList() : null;
   }
 
   /**

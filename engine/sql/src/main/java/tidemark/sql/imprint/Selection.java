@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
 import tidemark.core.Opaque;
-import tidemark.core.Rows;
+import tidemark.core.SqlType;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.syntax.Command;
@@ -73,14 +73,11 @@ public final class Selection {
             && select.distinctOn().isEmpty()
             && select.offset() == null;
     Node limit = select.limit();
-    long fullRows =
-        limit == null || hasUniqueKey(target.table(), bounds)
-            ? Long.MAX_VALUE
-            : values.countOr(limit, 1);
-    long columns = 0;
-    for (Command.Item item : select.items()) {
-      columns |= columnsOf(item.node(), alias, target.table());
-    }
+    long count = limit == null ? Long.MAX_VALUE : values.countOr(limit, 1);
+    long fullRows = count > 0 && hasUniqueKey(target.table(), bounds) ? Long.MAX_VALUE : count;
+    long columns =
+        target.columnsIfAll(
+            name -> select.items().stream().anyMatch(item -> shows(item.node(), alias, name)));
     return new Selection(target, columns, bounds, isExact, fullRows, isJoin);
   }
 
@@ -100,14 +97,14 @@ public final class Selection {
                                 bounds.get(i) instanceof Bounds.Among(var all) && all.size() == 1));
   }
 
-  private static long columnsOf(Node item, String alias, Table table) {
+  private static boolean shows(Node item, String alias, String column) {
     return switch (item) {
-      case Node.Star(String relation) when relation == null || relation.equals(alias) ->
-          Rows.ALL_COLUMNS;
-      case Node.ColumnName(String relation, String name)
-          when (relation == null || relation.equals(alias)) && table.position(name) >= 0 ->
-          Table.bit(table.position(name));
-      default -> 0;
+      case Node.Star(String relation) -> relation == null || relation.equals(alias);
+      case Node.ColumnName(String relation, String name) ->
+          (relation == null || relation.equals(alias)) && name.equals(column);
+      case Node.Cast(Node operand, var type) ->
+          type.type() == SqlType.TEXT && shows(operand, alias, column);
+      default -> false;
     };
   }
 

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.sql.ColumnSource;
@@ -41,6 +42,18 @@ public final class Targets {
     /** The columns of its primary key, as {@link Table#bit}s. */
     public long keyColumns() {
       return table.primaryKey().columns().stream().mapToLong(Table::bit).reduce(0, (a, b) -> a | b);
+    }
+
+    /** As {@link Table#bit}s. The one that late columns share counts only if all of them pass. */
+    public long columnsIfAll(Predicate<String> name) {
+      long passed = 0;
+      long failed = 0;
+      for (int position : table.visiblePositions().toArray()) {
+        boolean passes = name.test(table.columns().get(position).name());
+        passed |= passes ? Table.bit(position) : 0;
+        failed |= passes ? 0 : Table.bit(position);
+      }
+      return passed & ~failed;
     }
 
     public String fullName() {

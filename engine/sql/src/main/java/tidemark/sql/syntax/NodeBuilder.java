@@ -341,8 +341,11 @@ final class NodeBuilder {
     return switch (tree) {
       case LiteralContext _, ParameterContext _ -> atom(tree.getStart());
       case DefaultValueContext _ -> new Node.Default();
-      case NiladicContext _ ->
-          new Node.FunctionCall(Literals.name(tree.getStart().getText()), List.of(), false);
+      case NiladicContext call ->
+          new Node.FunctionCall(
+              Literals.name(tree.getStart().getText()),
+              call.expressions() == null ? List.of() : arguments(call.expressions()),
+              false);
       case IntervalContext interval ->
           new Node.Interval(
               Literals.string(interval.STRING().getText()),

@@ -69,7 +69,6 @@ final class Rejections {
           Map.entry("COPY ( INSERT", "COPY of a write"),
           Map.entry("COPY ( UPDATE", "COPY of a write"),
           Map.entry("CURRENT OF", "WHERE CURRENT OF"),
-          Map.entry("CURRENT_TIMESTAMP (", "current_timestamp with a precision"),
           Map.entry("EXCLUDE USING", "an exclusion constraint"),
           Map.entry("EXPLAIN (", "EXPLAIN with options"),
           Map.entry("FOREIGN", "a foreign key"),

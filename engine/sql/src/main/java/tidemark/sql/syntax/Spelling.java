@@ -136,7 +136,12 @@ public final class Spelling {
           checkRowCount(Trees.loneValue(tree.expression()));
       case NegationContext tree -> checkTests(tree);
       case NiladicContext tree
-          when tree.OPEN() != null && !word(tree.getStart()).equals("current_schema") ->
+          when tree.OPEN() != null
+              && !word(tree.getStart())
+                  .matches(
+                      tree.expressions() == null
+                          ? "current_schema"
+                          : "current_timestamp|localtimestamp") ->
           throw near(tree.OPEN().getSymbol());
       case WholeRowContext tree when !tree.qualifiedName().label().isEmpty() ->
           throw Errors.unsupported("a whole row with a schema");

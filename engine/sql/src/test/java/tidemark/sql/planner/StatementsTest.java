@@ -119,7 +119,6 @@ class StatementsTest {
           SELECT (t).* FROM t | a field of a composite value
           SELECT a && ANY (b) FROM t | operator && with ANY or ALL
           SELECT 1 OPERATOR(pg_catalog.+) 2 | OPERATOR()
-          SELECT current_timestamp(3) | current_timestamp with a precision
           INSERT INTO t VALUES (1) ON CONFLICT (lower(b)) DO NOTHING | a conflict target with an expression
           UPDATE ONLY t SET a = 1 | ONLY
           TRUNCATE ONLY t | ONLY
@@ -217,5 +216,14 @@ class StatementsTest {
     List<Parsed> parsed = Statements.simple(sql);
     assertEquals(1, parsed.size());
     return parsed.getFirst();
+  }
+
+  @Test
+  void aClockWithAPrecisionIsReadButNotRun() {
+    SqlException error =
+        assertThrows(
+            SqlException.class, () -> new MemoryTables().execute("SELECT current_timestamp(3)"));
+    assertEquals("0A000", error.state(), error.getMessage());
+    assertTrue(error.getMessage().startsWith("current_timestamp with a precision"));
   }
 }

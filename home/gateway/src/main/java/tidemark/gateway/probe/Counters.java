@@ -63,6 +63,7 @@ public final class Counters {
           || switch (kind) {
             case EXISTING -> updated != 0 || deleted != 0;
             case WRITTEN -> updated != 0 || inserted != 0;
+            case REMOVABLE -> isAny();
             case INSERTED -> inserted != 0;
           };
     }

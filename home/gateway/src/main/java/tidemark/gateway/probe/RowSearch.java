@@ -3,15 +3,19 @@ package tidemark.gateway.probe;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.gateway.session.SessionSql;
 import tidemark.passthrough.wire.StaleRows;
@@ -52,7 +56,7 @@ public final class RowSearch {
   @SuppressWarnings("InlineFormatString") // It needs its comment, and reads best by itself.
   private static final String SEARCH =
       """
-      SELECT stale.number FROM (VALUES %s) AS stale (number, is_missed%s)
+      SELECT stale.number, found.xmin IS NULL FROM (VALUES %s) AS stale (number, is_missed%s)
       LEFT JOIN (SELECT xmin%s FROM %s) AS found ON %s,
       LATERAL (SELECT pg_catalog.pg_current_xact_id_if_assigned(),
         pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot())::pg_catalog.text::pg_catalog.int8) AS now (own, horizon),
@@ -76,6 +80,7 @@ public final class RowSearch {
   private final List<StaleRows> rows;
 
   private final Map<ColumnId, Column> columns = new HashMap<>();
+  private final Set<StaleRows> gone = new HashSet<>(0);
   private @Nullable StaleRows hit;
 
   public RowSearch(List<StaleRows> stale, LongFunction<Counters.Change> changes) {
@@ -142,7 +147,7 @@ public final class RowSearch {
         .entrySet()
         .stream()
         .map(group -> searchFor(group.getKey(), group.getValue()))
-        .collect(joining("\nUNION ALL ", "", " LIMIT 1"));
+        .collect(joining("\nUNION ALL "));
   }
 
   private Key keyOf(int index) {
@@ -179,10 +184,36 @@ public final class RowSearch {
     StaleRows stale = rows.get(index);
 
     String values = forEach(by, i -> by.get(i).type.literal(stale.values().get(i)), ", ");
-    return "(%s, %s, %s)".formatted(index, stale.kind() == StaleRows.Kind.EXISTING, values);
+    boolean isMissed =
+        stale.kind() == StaleRows.Kind.EXISTING || stale.kind() == StaleRows.Kind.REMOVABLE;
+    return "(%s, %s, %s)".formatted(index, isMissed, values);
   }
 
   public void onRow(List<@Nullable String> row) {
-    hit = rows.get(Integer.parseInt(Objects.requireNonNull(row.getFirst())));
+    StaleRows stale = rows.get(Integer.parseInt(Objects.requireNonNull(row.getFirst())));
+    if (stale.kind() == StaleRows.Kind.REMOVABLE && "t".equals(row.get(1))) {
+      gone.add(stale);
+    } else if (hit == null) {
+      hit = stale;
+    }
+  }
+
+  /** The tables that lack a row which the statement or another may have removed. */
+  public Stream<Long> doubtedTables() {
+    return gone.stream().map(StaleRows::table);
+  }
+
+  /** Leaves out the rows that it has found untouched, since another may remove those meanwhile. */
+  public List<StaleRows> unsettledAmong(List<StaleRows> later) {
+    Set<List<Object>> untouched =
+        rows.stream()
+            .filter(it -> it.kind() == StaleRows.Kind.REMOVABLE && !gone.contains(it))
+            .map(RowSearch::placeOf)
+            .collect(toSet());
+    return later.stream().filter(it -> !untouched.contains(placeOf(it))).toList();
+  }
+
+  private static List<Object> placeOf(StaleRows stale) {
+    return List.of(stale.table(), stale.columns(), stale.values());
   }
 }

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
@@ -43,6 +44,7 @@ final class Probe {
   private static final HeldStatements.Key OWN_STATEMENT =
       new HeldStatements.Key(ByteBuffer.allocate(0), 0, Map.of(), 0);
   private static final Pattern UNSHOWN = Pattern.compile("[^ -~]");
+  private static final Pattern HOLDS_CURSOR = Pattern.compile("(?i)\\bwith\\s++hold\\s++for\\b");
   private static final Pattern COUNTED_TAG =
       Pattern.compile("(?:INSERT 0|UPDATE|DELETE|MERGE) (\\d+)");
 
@@ -124,6 +126,9 @@ final class Probe {
   private boolean owesPosition;
   private boolean isRechecked;
   private boolean hasUnprobedTriggers;
+
+  /** The query of a cursor {@code WITH HOLD} runs inside the commit, where no probe can follow. */
+  private boolean holdsCursor;
 
   Probe(Pool pool, ServerConnection connection, String site, Exchange exchange) {
     this.pool = pool;
@@ -341,6 +346,7 @@ final class Probe {
    * @param takesMore whether other messages may follow it before it has been answered
    */
   void onSent(String sql, boolean mayChangeRows, boolean isAlone, boolean takesMore) {
+    holdsCursor |= expectsTables() && HOLDS_CURSOR.matcher(sql).find();
     if (!willProbe(mayChangeRows)) {
       stage = isExpecting() ? Stage.IDLE : stage;
       return;
@@ -383,10 +389,13 @@ final class Probe {
 
   /** Whether a commit would run triggers whose writes have to be probed. */
   boolean owesTriggers() {
-    return hasUnprobedTriggers
-        && !tables.isEmpty()
+    return !tables.isEmpty()
         && exchange.course.standing() != Course.Standing.FAILED_BLOCK
-        && mayHave(Effect.DEFERS_TRIGGER);
+        && ((hasUnprobedTriggers && mayHave(Effect.DEFERS_TRIGGER)) || mayWriteByCursor());
+  }
+
+  private boolean mayWriteByCursor() {
+    return holdsCursor && (mayHave(Effect.WRITES_INDIRECTLY) || mayHave(Effect.WRITES_ANYTHING));
   }
 
   /** Gives whether the commit that is next has to wait, as its triggers are run ahead of it. */
@@ -394,11 +403,12 @@ final class Probe {
     if (exchange.skips() || !owesTriggers()) {
       return false;
     }
-    hasUnprobedTriggers = false;
+    boolean isOutOfSight = mayWriteByCursor() || mayHave(Effect.DEFERS_AGAIN);
+    onTransactionEnd();
     exchange.group.rollsBackFailure = true;
     begin(Subject.DEFERRED_TRIGGERS);
-    if (mayHave(Effect.DEFERS_AGAIN)) {
-      // Running them early ends all deferring, which these triggers may need.
+    if (isOutOfSight) {
+      // Running triggers early ends all deferring, which some of them need.
       judgeUnheld();
     } else {
       countBefore();
@@ -417,6 +427,7 @@ final class Probe {
   }
 
   void onTransactionEnd() {
+    holdsCursor = false;
     hasUnprobedTriggers = false;
   }
 
@@ -468,21 +479,25 @@ final class Probe {
   }
 
   private void judge() {
-    StaleRows hit = Objects.requireNonNull(search).hit();
+    RowSearch done = Objects.requireNonNull(search);
+    StaleRows hit = done.hit();
     if (hit != null) {
       refuse(hit);
       return;
     }
+    List<Counters.Change> changes =
+        suspects().targets().stream().map(table -> after.since(before, table)).toList();
+    // A trigger may give a new row other values than its statement does.
     boolean isTagExact =
         subject == Subject.STATEMENT
-            && Counters.Change.areOfExactly(
-                suspects().targets().stream().map(table -> after.since(before, table)).toList(),
-                taggedRows);
-    List<Long> touched =
+            && Counters.Change.areOfExactly(changes, taggedRows)
+            && !(changes.stream().anyMatch(it -> it.inserted() > 0)
+                && mayHave(Effect.WRITES_INDIRECTLY));
+    Stream<Long> unsure =
         suspects().tables().stream()
             .filter(table -> after.since(before, table).isAny())
-            .filter(table -> !(isTagExact && suspects().spared().contains(table)))
-            .toList();
+            .filter(table -> !(isTagExact && suspects().spared().contains(table)));
+    List<Long> touched = Stream.concat(unsure, done.doubtedTables()).distinct().toList();
     if (isRechecked || touched.isEmpty()) {
       end();
     } else if (subject == Subject.STATEMENT && exchange.endsGroupInBlock()) {
@@ -539,7 +554,7 @@ final class Probe {
     } else if (subject == Subject.UNHELD_STATEMENT) {
       refuse(recheck.rows().getFirst());
     } else {
-      describe(recheck.rows());
+      describe(Objects.requireNonNull(search).unsettledAmong(recheck.rows()));
     }
     exchange.errands.end(Errands.Kind.RECHECK);
   }

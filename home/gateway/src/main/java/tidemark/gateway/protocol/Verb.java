@@ -38,7 +38,7 @@ enum Verb {
   static final int LEADING_WORDS = 6;
 
   /** These tell more wherever they stand in a statement. */
-  static final List<String> TELLING_WORDS = List.of("select", "as", "immediate");
+  static final List<String> TELLING_WORDS = List.of("select", "as", "immediate", "hold");
 
   /** Takes words in lower case: the first few of a statement, and the telling ones that it has. */
   static Verb of(List<String> leading, Set<String> telling) {
@@ -64,8 +64,8 @@ enum Verb {
         }
         yield leading.stream().anyMatch(word -> word.startsWith("transaction")) ? PRELUDE : INERT;
       }
-      case "", "close", "deallocate", "declare", "discard", "listen", "reset", "show", "unlisten" ->
-          INERT;
+      case "declare" -> telling.contains("hold") ? QUERY : INERT;
+      case "", "close", "deallocate", "discard", "listen", "reset", "show", "unlisten" -> INERT;
       case "delete", "insert", "merge", "truncate", "update" -> WRITE;
       case "copy" -> COPY;
       case "(", "execute", "explain", "move", "select", "table", "values", "with" -> QUERY;

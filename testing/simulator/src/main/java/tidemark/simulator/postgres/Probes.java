@@ -84,7 +84,7 @@ final class Probes {
     } else if (sql.startsWith(COLUMNS)) {
       return WANTED_COLUMN.matcher(sql).results().flatMap(it -> describe(it, seen)).toList();
     }
-    return Stream.of(sql.split("UNION ALL")).flatMap(it -> seek(it, seen, own)).limit(1).toList();
+    return Stream.of(sql.split("UNION ALL")).flatMap(it -> seek(it, seen, own)).toList();
   }
 
   private static Optional<Table> tableOf(long oid, Contents seen) {
@@ -138,15 +138,18 @@ final class Probes {
     return STALE_ROW
         .matcher(sql)
         .results()
-        .filter(
+        .flatMap(
             stale -> {
               List<Integer> keys = keysWith(table, columns, groups(VALUE, stale.group(3)));
-              return keys.isEmpty()
-                  ? stale.group(2).equals("true")
-                  : own.stream()
-                      .anyMatch(it -> it.table().equals(table.name) && keys.contains(it.key()));
-            })
-        .map(stale -> Answer.row(stale.group(1)));
+              boolean isFound =
+                  keys.isEmpty()
+                      ? stale.group(2).equals("true")
+                      : own.stream()
+                          .anyMatch(it -> it.table().equals(table.name) && keys.contains(it.key()));
+              return isFound
+                  ? Stream.of(Answer.row(stale.group(1), keys.isEmpty() ? "t" : "f"))
+                  : Stream.empty();
+            });
   }
 
   private static List<Integer> keysWith(Table table, List<Integer> columns, List<String> values) {

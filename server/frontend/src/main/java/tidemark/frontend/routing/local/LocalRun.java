@@ -477,14 +477,14 @@ public final class LocalRun extends Run<WaitingMessage> {
   void noteAnswer(
       Asked asked,
       Dependencies dependencies,
-      int rows,
+      boolean showsNone,
       UUID history,
       long throughTs,
       boolean isFresh) {
     List<TablePart> parts = dependencies.rows(reads.requireCatalog());
     noteRead(
         new Extent.Parts(
-            asked.question(), FramedMessage.toText(asked.text().sql), parts, rows == 0),
+            asked.question(), FramedMessage.toText(asked.text().sql), parts, showsNone),
         parts.stream().map(TablePart::table).toList(),
         history,
         throughTs,

@@ -20,6 +20,7 @@ import tidemark.frontend.routing.requests.Portal;
 import tidemark.frontend.routing.requests.RoutedStatement;
 import tidemark.frontend.routing.requests.Step;
 import tidemark.frontend.routing.requests.WaitingMessage;
+import tidemark.frontend.routing.saves.Extent;
 import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Reasons;
@@ -193,7 +194,7 @@ public final class Recall {
     run.noteAnswer(
         asked,
         answer.dependencies(),
-        answer.rows(),
+        Extent.Parts.areOfNone(answer.rows(), answer.messages()),
         answer.history(),
         state.snapshot,
         state.stalenessNanos() == 0);

@@ -9,6 +9,7 @@ import tidemark.frontend.routing.kept.Dependencies;
 import tidemark.frontend.routing.kept.KeptAnswers.Part;
 import tidemark.frontend.routing.passage.Recorder;
 import tidemark.frontend.routing.requests.Asked;
+import tidemark.frontend.routing.saves.Extent;
 import tidemark.frontend.routing.session.RoutedSession;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.passthrough.standby.Finding;
@@ -48,8 +49,11 @@ final class StandbyReads {
         footprint == null
             ? Dependencies.on(tables)
             : Recorder.dependenciesOf(Part.QUERY, footprint, asked.statement(), asked.bind());
-    run.noteAnswer(
-        asked, dependencies, finding.replies().rows(), finding.history(), finding.sinceTs(), false);
+    List<byte[]> result = finding.replies().result();
+    int rows = finding.replies().rows();
+    boolean showsNone =
+        result.size() == 1 ? Extent.Parts.areOfNone(rows, result.getFirst()) : rows == 0;
+    run.noteAnswer(asked, dependencies, showsNone, finding.history(), finding.sinceTs(), false);
   }
 
   /** Gives false unless all tables of this name are mirrored. */

@@ -80,6 +80,7 @@ final class Inbound {
       outbound.snapshot.own.onReply(reply, client.state.token);
     }
     recorder.onReply(reply);
+    passage.saves.onReply(reply);
     passage.descriptions.onReply(reply);
     reply = passage.signals.amend(reply);
     if (reply == null) {

@@ -335,7 +335,7 @@ final class Outbound {
       case 'C' -> close(request);
       case 'F' -> {
         Text call = new Text("call", null);
-        Consumer<FramedMessage> onReply = saves.onRun(call, null, null, this::note);
+        Consumer<FramedMessage> onReply = saves.onRun(request, call, null, null, this::note);
         bytes.raw(request.message.bytes());
         awaited.add('F', new Sent(call, null, "", expectsTransaction, List.of(), onReply, false));
       }
@@ -373,7 +373,7 @@ final class Outbound {
     if (!sql.equals(text.forPostgres())) {
       snapshot.onTaken();
     }
-    Consumer<FramedMessage> check = saves.onRun(text, null, null, this::note);
+    Consumer<FramedMessage> check = saves.onRun(request, text, null, null, this::note);
     bytes.raw(
         (sql.equals(request.text().sql) ? request.message : FramedMessage.query(sql)).bytes());
     awaited.add('Q', running(request, text, changes, why, check));
@@ -470,7 +470,7 @@ final class Outbound {
     if (statement == null) {
       // The portal may be a forgotten one of a COMMIT.
       mayRunAlone = true;
-      var _ = saves.onRun(text, null, null, this::note);
+      var _ = saves.onRun(request, text, null, null, this::note);
       pass(request, text, List.of());
       return;
     }
@@ -483,7 +483,7 @@ final class Outbound {
     foresee(text);
     WaitingMessage bind =
         lastBind != null && lastBind.portal.equals(request.portal) ? lastBind : null;
-    Consumer<FramedMessage> check = saves.onRun(text, statement, bind, this::note);
+    Consumer<FramedMessage> check = saves.onRun(request, text, statement, bind, this::note);
     bytes.raw(request.message.bytes());
     awaited.add('E', running(request, statement.text, changes, why, check));
   }

@@ -101,7 +101,7 @@ public final class Passage {
     settlement = new Settlement(client);
     replies = new ReplyBuffer(awaited, settlement::shareSeen);
     transaction = new RemoteTransaction(client.routing, settlement.writes);
-    saves = new SaveCheck(client);
+    saves = new SaveCheck(client, this::hasTemporaries);
     signals = new Signals(client, this::textOf);
     outbound =
         new Outbound(

@@ -2,7 +2,9 @@ package tidemark.frontend.routing.passage;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.frontend.queries.Tallies;
@@ -12,6 +14,8 @@ import tidemark.frontend.routing.requests.RoutedStatement;
 import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.frontend.routing.saves.Extent;
 import tidemark.frontend.routing.saves.SessionWrites;
+import tidemark.frontend.routing.saves.ShownRows;
+import tidemark.frontend.routing.saves.UpdateOutline;
 import tidemark.frontend.routing.saves.Write;
 import tidemark.frontend.routing.session.RoutedSession;
 import tidemark.frontend.routing.text.Text;
@@ -22,6 +26,7 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.StaleRows;
 import tidemark.sql.Call;
+import tidemark.sql.catalog.Definitions;
 import tidemark.sql.imprint.Selection;
 import tidemark.sql.imprint.Targets;
 
@@ -35,6 +40,11 @@ final class SaveCheck {
 
   /** By then the site has stopped answering reads, for want of the same log. */
   private static final long MAX_WAIT_NANOS = 2 * Scheduler.SECONDS;
+
+  private static final Pattern MAKES_NAMES = Pattern.compile("(?i)\\b(?:create|alter)\\b");
+  private static final Pattern SPARES_TABLES =
+      Pattern.compile("(?i)\\s*+(?:call|copy|lock|notify|create\\s++temp)[^;]*+;?\\s*+$");
+  private static final Pattern UPDATES = Pattern.compile("(?i)update");
 
   private sealed interface Stage {}
 
@@ -53,6 +63,7 @@ final class SaveCheck {
 
   private final RoutedSession client;
   private final SessionWrites writes;
+  private final BooleanSupplier hasTemporaries;
 
   /** Replies that came before home's verdict on them. */
   private final ArrayDeque<FramedMessage> kept = new ArrayDeque<>(0);
@@ -60,7 +71,17 @@ final class SaveCheck {
   private Stage stage = Passing.REPLIES;
   private boolean hasAskedPosition;
 
-  SaveCheck(RoutedSession client) {
+  /** The reply before the one at hand, if that was a RowDescription. */
+  private @Nullable FramedMessage description;
+
+  /** Those of the query that is being answered, if they may free a stale row. */
+  private @Nullable ShownRows shown;
+
+  /** Whether its open transaction may have given a table's name to something else. */
+  private boolean hasMigrated;
+
+  SaveCheck(RoutedSession client, BooleanSupplier hasTemporaries) {
+    this.hasTemporaries = hasTemporaries;
     this.client = client;
     writes = new SessionWrites(client.reads, this::mayRead);
   }
@@ -85,6 +106,7 @@ final class SaveCheck {
    * @param send takes the note that has to go just before it
    */
   Consumer<FramedMessage> onRun(
+      WaitingMessage request,
       Text text,
       @Nullable RoutedStatement statement,
       @Nullable WaitingMessage bind,
@@ -94,28 +116,38 @@ final class SaveCheck {
       return reply -> noteEnd(traits, reply);
     }
     List<SentStatement> sent = SentStatement.allOf(client, text, statement, bind);
-    List<Write> mutations = SentStatement.writesAmong(sent);
+    List<Write> mutations =
+        hasMigrated || hasTemporaries.getAsBoolean() ? List.of() : SentStatement.writesAmong(sent);
     Selection selection =
         sent.size() == 1
             ? sent.getFirst().asSelection()
             : WaitlessLocks.selectionOf(client, text, statement, bind);
     if (traits.writes && !traits.isData && sent.isEmpty()) {
-      writes.onMigration();
+      if (!SPARES_TABLES.matcher(text.sql).lookingAt()) {
+        writes.onMigration();
+      }
+      hasMigrated |= MAKES_NAMES.matcher(text.sql).find();
     }
     boolean onlyReads = traits.hasNoWrite && traits.isData;
-    Note suspects = writes.onSend(mutations, onlyReads, !traits.onlyReads && !hasAskedPosition);
+    boolean mayWrite = !traits.onlyReads || !traits.looksHarmless();
+    Note suspects =
+        writes.onSend(
+            new SessionWrites.Message(
+                mutations, () -> outlinesOf(text), onlyReads, request.cameNanos),
+            mayWrite && !hasAskedPosition);
     if (suspects != null) {
-      hasAskedPosition |= !traits.onlyReads;
+      hasAskedPosition |= mayWrite;
       send.accept(suspects);
     }
     List<Object> questions =
-        onlyReads && client.reads.hasMarks()
+        onlyReads && client.reads.mayHaveMissed()
             ? questionsOf(new Asked(client.state.settings, text, statement, bind), sent)
             : List.of();
     long sentNanos = client.routing.nowNanos();
 
     return reply -> {
       String tag = tagOf(reply);
+      noteRows(reply, tag, sentNanos);
       if (selection == null && !tag.isEmpty()) {
         mutations.forEach(write -> client.reads.onWritten(write.target().id()));
       } else if (selection != null && tag.startsWith("SELECT ")) {
@@ -126,6 +158,33 @@ final class SaveCheck {
       }
       noteEnd(traits, reply);
     };
+  }
+
+  /** Takes each reply, after the consumer of its request has had it. */
+  void onReply(FramedMessage reply) {
+    description = reply.type() == 'T' && reply.isLast() ? reply : null;
+    shown = "CsEZ".indexOf(reply.type()) >= 0 ? null : shown;
+  }
+
+  private void noteRows(FramedMessage reply, String tag, long sentNanos) {
+    if (reply.type() == 'D' && description != null && client.reads.mayHaveMissed()) {
+      shown = new ShownRows(description, sentNanos);
+    }
+    if (shown != null && reply.type() == 'D') {
+      shown.add(reply);
+    } else if (shown != null && tag.startsWith("SELECT ")) {
+      client.reads.addShown(shown);
+    }
+  }
+
+  private List<UpdateOutline> outlinesOf(Text text) {
+    Targets targets = text.traits().hasNoWrite ? null : client.routing.targetsAt(0);
+    return targets == null || !UPDATES.matcher(text.sql).find()
+        ? List.of()
+        : UpdateOutline.allIn(
+            FramedMessage.toText(text.sql),
+            client.state.settings.view(client.routing.verdicts).viewer.searchPath(),
+            Definitions.of(targets.catalog()));
   }
 
   /** Those that a lone query had if the site has run it, or has kept PostgreSQL's answer to it. */
@@ -185,7 +244,7 @@ final class SaveCheck {
 
   private void maybeRecheck(AwaitingLog waiting, Conduit conduit) {
     long waitedNanos = client.routing.nowNanos() - waiting.sinceNanos;
-    Note.Recheck recheck = writes.recheck(waiting.touched);
+    Note.Recheck recheck = writes.recheck(waiting.touched, waitedNanos < MAX_WAIT_NANOS);
     if (recheck == null && waitedNanos < MAX_WAIT_NANOS) {
       if (waitedNanos >= HURRY_NANOS && !waiting.hasHurried) {
         stage = new AwaitingLog(waiting.touched, waiting.sinceNanos, true);
@@ -240,6 +299,7 @@ final class SaveCheck {
   /** Nothing is under way, and no transaction is open in PostgreSQL. */
   void onIdle() {
     writes.onIdle(client.state.token);
+    hasMigrated = false;
     kept.clear();
     stage = Passing.REPLIES;
   }

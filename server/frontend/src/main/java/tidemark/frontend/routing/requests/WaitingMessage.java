@@ -27,6 +27,9 @@ public class WaitingMessage extends Request {
 
   public record Decoded(Verdict verdict, byte[] arguments, int end) {}
 
+  /** When it arrived, if it runs a statement. */
+  public long cameNanos;
+
   private @Nullable Text text;
   private @Nullable Fetch<?>[] fetches = NO_FETCHES;
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Rows;
@@ -21,6 +22,8 @@ import tidemark.sql.syntax.Lexemes;
  *
  * @param names all by which it may choose or sort, and those of its tables
  * @param shown those of its select list
+ * @param ofTables the same, each as {@code table.column}, or {@code .column} if of any table
+ * @param listed in that form, the columns that it compares with values, if one has a list of them
  * @param mayShowMore whether its answer may be made of other columns too
  * @param isAbridged whether it may pass over rows without showing them, as a total or a top ten
  *     does
@@ -29,6 +32,8 @@ import tidemark.sql.syntax.Lexemes;
 record Criteria(
     Set<String> names,
     Set<String> shown,
+    Set<String> ofTables,
+    Set<String> listed,
     boolean mayShowMore,
     boolean isAbridged,
     boolean seeksAbsence) {
@@ -58,7 +63,8 @@ record Criteria(
     while (!criteria.names.containsAll(tables)) {
       String view = criteria.viewBeyond(texts, Definitions.of(read.targets().catalog()));
       if (view == null || texts.size() > MAX_VIEWS) {
-        return new Criteria(criteria.names, Set.of(), true, true, criteria.seeksAbsence);
+        return new Criteria(
+            criteria.names, Set.of(), Set.of(), Set.of(), true, true, criteria.seeksAbsence);
       }
       texts.add(view);
       criteria = CACHE.get(List.copyOf(texts));
@@ -80,33 +86,48 @@ record Criteria(
 
   /** As {@link Table#bit}s. A table that it does not name lies behind a function or a policy. */
   long columnsIn(Target target) {
-    return columnsAmong(names, target);
+    return columnsAmong(names::contains, target);
   }
 
   /** It errs wide. */
   long mayShowIn(Target target) {
-    return mayShowMore ? Rows.ALL_COLUMNS : shownIn(target);
+    return mayShowMore ? Rows.ALL_COLUMNS : columnsAmong(shown::contains, target);
   }
 
   /** It errs narrow. */
   long shownIn(Target target) {
-    return columnsAmong(shown, target);
+    Predicate<String> isShown = name -> hasColumn(ofTables, target, name);
+
+    return isShown.test(ALL) || !names.contains(target.name())
+        ? Rows.ALL_COLUMNS
+        : target.columnsIfAll(isShown);
   }
 
-  private long columnsAmong(Set<String> some, Target target) {
-    if (some.contains(ALL) || !names.contains(target.name())) {
+  /** Whether it asks for a list of primary keys. A plan may scan the table for those. */
+  boolean listsKeysOf(Target target) {
+    Table table = target.table();
+    return !listed.isEmpty()
+        && table.primaryKey().columns().stream()
+            .allMatch(position -> hasColumn(listed, target, table.columns().get(position).name()));
+  }
+
+  private static boolean hasColumn(Set<String> columns, Target target, String name) {
+    return columns.contains("." + name) || columns.contains(target.name() + "." + name);
+  }
+
+  private long columnsAmong(Predicate<String> some, Target target) {
+    if (some.test(ALL) || !names.contains(target.name())) {
       return Rows.ALL_COLUMNS;
     }
     long columns = 0;
     for (int position = 0; position < target.table().columns().size(); position++) {
-      columns |=
-          some.contains(target.table().columns().get(position).name()) ? Table.bit(position) : 0;
+      columns |= some.test(target.table().columns().get(position).name()) ? Table.bit(position) : 0;
     }
     return columns;
   }
 
   private static Criteria read(List<String> texts) {
-    Criteria criteria = new Criteria(Set.of(), Set.of(), false, false, false);
+    Criteria criteria = new Criteria(Set.of(), Set.of(), Set.of(), Set.of(), false, false, false);
     for (String sql : texts) {
       criteria = criteria.and(sql);
     }
@@ -157,7 +178,51 @@ record Criteria(
         this.seeksAbsence
             || (words.has("not") && after.has("select"))
             || (hasAny(words, "left", "right", "full") && hasAny(words, "null", "isnull"));
-    return new Criteria(names, shown, mayShowMore, isAbridged, seeksAbsence);
+    Set<String> ofTables = new HashSet<>();
+    for (int at = 0; at < list.size(); at++) {
+      if (shown.contains(list.at(at).text()) && !list.at(at + 1).is(".")) {
+        ofTables.add(columnAt(list, at, after));
+      }
+    }
+    return new Criteria(
+        names, shown, ofTables, listedIn(after), mayShowMore, isAbridged, seeksAbsence);
+  }
+
+  private static Set<String> listedIn(Lexemes clauses) {
+    Set<String> columns = new HashSet<>();
+    boolean hasList = false;
+    for (int at = 0; at < clauses.size(); at++) {
+      boolean isEqual = clauses.at(at + 1).is("=");
+      boolean isList =
+          (clauses.at(at + 1).is("in") && !clauses.at(at + 3).is("select"))
+              || (isEqual && clauses.at(at + 2).is("any"));
+      if (isList || (isEqual && !clauses.at(at + 2).isName())) {
+        columns.add(columnAt(clauses, at, clauses));
+        hasList |= isList;
+      }
+    }
+    return hasList ? columns : Set.of();
+  }
+
+  private static String columnAt(Lexemes words, int at, Lexemes from) {
+    String table = words.at(at - 1).is(".") ? tableOf(words.at(at - 2).text(), from) : "";
+    return table + "." + words.at(at).text();
+  }
+
+  /** What an alias stands for in a {@code FROM}; nothing if that is a subquery. */
+  private static String tableOf(String alias, Lexemes from) {
+    for (int at = 0; at < from.size(); at++) {
+      if (from.at(at).text().equals(alias) && !from.at(at + 1).is(".")) {
+        Lexeme before = from.at(from.at(at - 1).is("as") ? at - 2 : at - 1);
+        if (before.is(")")) {
+          return "";
+        }
+        return before.isName() && !before.keyword().matches("from|join|only")
+            ? before.text()
+            : alias;
+      }
+    }
+    return alias;
   }
 
   /** The numbers by which {@code ORDER BY} or {@code GROUP BY} may name items. */

@@ -4,11 +4,13 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
 import tidemark.core.Rows;
 import tidemark.sql.Call;
+import tidemark.sql.ResultColumn;
 import tidemark.sql.ResultRows;
 import tidemark.sql.ScanFilters;
 import tidemark.sql.Scanned;
@@ -64,6 +66,21 @@ public sealed interface Extent {
       return rows.decode().stream().anyMatch(row -> row.containsAll(values));
     }
 
+    /** As {@link ShownRows#include}. */
+    boolean includes(Mark mark) {
+      List<ShownRows.Field> fields =
+          query.columns().stream()
+              .map(ResultColumn::source)
+              .map(
+                  it ->
+                      it == null
+                          ? new ShownRows.Field(0, 0)
+                          : new ShownRows.Field(it.table(), it.number()))
+              .toList();
+      return ShownRows.include(
+          mark, fields, Stream.of(rows).flatMap(all -> all.decode().stream()).map(row -> row::get));
+    }
+
     /** A count, a total or an {@code EXISTS} says so by its one value. */
     @Override
     public boolean showsNone() {
@@ -78,6 +95,28 @@ public sealed interface Extent {
   /** Of an answer that PostgreSQL or a standby has made. */
   record Parts(Object question, String sql, List<TablePart> parts, boolean showsNone)
       implements Extent {
+    private static final int MAX_BYTES_OF_NONE = 256;
+
+    /** The same judgement as of a {@link Run}, of messages with rows in text or in binary. */
+    public static boolean areOfNone(int rows, byte[] messages) {
+      if (rows != 1 || messages.length > MAX_BYTES_OF_NONE) {
+        return rows == 0;
+      }
+      ByteBuffer rest = ByteBuffer.wrap(messages);
+      while (rest.get() != 'D') {
+        rest.position(rest.position() + rest.getInt(rest.position()));
+      }
+      for (int left = rest.position(rest.position() + Integer.BYTES).getShort(); left > 0; left--) {
+        for (int length = rest.getInt(), i = 0; i < length; i++) {
+          byte each = rest.get();
+          if (each != 0 && !(length == 1 && (each == '0' || each == 'f'))) {
+            return false;
+          }
+        }
+      }
+      return true;
+    }
+
     @Override
     public List<Scanned> ranges() {
       List<Scanned> ranges = new ArrayList<>();

@@ -119,6 +119,11 @@ record Mark(Target table, Subject subject, Missed missed, Read read, boolean end
         false);
   }
 
+  /** The same for one row of a table. */
+  Mark ofRow(Target of, byte[] key) {
+    return new Mark(of, new Row(of.id(), key), missed, read, endsWithRepeat);
+  }
+
   /** The same as if only these columns had changed, and had been shown. */
   Mark onlyIn(long columns) {
     return new Mark(
@@ -159,8 +164,10 @@ record Mark(Target table, Subject subject, Missed missed, Read read, boolean end
    *
    * @param mayVanish whether the statement may remove the row. Otherwise another has, if it is
    *     gone.
+   * @param isUpToDate whether the log had reached the statement when it told if the row exists
    */
-  List<StaleRows> toProbe(boolean mayVanish, boolean showsKey) {
+  List<StaleRows> toProbe(boolean mayVanish, boolean isUpToDate, boolean showsKey) {
+    Kind ifGone = !isUpToDate ? Kind.REMOVABLE : missed.exists ? Kind.EXISTING : Kind.WRITTEN;
     Index key = table.table().primaryKey();
     boolean isPlain =
         key.forms().stream().allMatch(KeyForm::isPlain)
@@ -171,7 +178,7 @@ record Mark(Target table, Subject subject, Missed missed, Read read, boolean end
               toProbe(
                   key.columns(),
                   Keys.decode(row.key),
-                  (missed.exists && mayVanish) ? Kind.EXISTING : Kind.WRITTEN,
+                  mayVanish ? ifGone : Kind.WRITTEN,
                   showsKey));
       // Any row may be that one. If it has gone, only a row that is like it can bring it back.
       case Row _ -> missed.exists ? List.of(wholeTable(Kind.EXISTING)) : List.of();

@@ -20,6 +20,7 @@ import tidemark.sql.Scanned;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
+import tidemark.sql.footprint.Footprint;
 import tidemark.sql.imprint.Targets.Target;
 
 /** Asks the log what one read has missed. */
@@ -104,7 +105,17 @@ final class Misses {
     if (suspects.isEmpty() && !isMigrated) {
       return null;
     }
-    Misses misses = new Misses(read, throughTs);
+    // The rows that a migration has rewritten reach the log only once home has compared them.
+    boolean mayBeRewritten =
+        isMigrated
+            && !sight
+                .point()
+                .isUntouchedSince(
+                    read.tables().stream().map(id -> id | Footprint.DEFINITION).toList(),
+                    read.throughTs());
+    Misses misses =
+        new Misses(
+            read, mayBeRewritten ? Math.max(throughTs, sight.catalog().version()) : throughTs);
     for (int table : isMigrated ? read.tables() : List.<Integer>of()) {
       if (!Objects.equals(
               read.targets().catalog().tableOfIndex(table), sight.catalog().tableOfIndex(table))
@@ -145,7 +156,8 @@ final class Misses {
       History history =
           rows.computeIfAbsent(new RowInScan(row, scanned.scan()), _ -> new History(target));
       history.add(change, filters, scanned.scan());
-      history.isReadByKey |= read.isOneKey(scanned.range());
+      history.isReadByKey |=
+          read.isOneKey(scanned.range()) || Criteria.of(read.extent().sql()).listsKeysOf(target);
       history.pinned = filters.pinnedColumns(scanned.scan()) | fixedBy(scanned, index);
     }
     if (changes == null || rows.size() > MAX_ROWS) {
@@ -195,7 +207,14 @@ final class Misses {
       Target table = read.targets().ofTable(id);
       if (table != null) {
         Mark.Missed missed = Mark.Missed.anythingThrough(throughTs);
-        marks.add(new Mark(table, new Mark.Unnamed(id, read), missed, readOf.apply(table), true));
+        Mark mark = new Mark(table, new Mark.Unnamed(id, read), missed, readOf.apply(table), true);
+        marks.add(mark);
+        read.forEachKey(
+            (of, key) -> {
+              if (of.id() == id && key != null) {
+                byKey.add(mark.ofRow(of, key));
+              }
+            });
       }
     }
     return this;

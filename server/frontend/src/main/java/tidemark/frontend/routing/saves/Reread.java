@@ -3,7 +3,7 @@ package tidemark.frontend.routing.saves;
 import org.jspecify.annotations.Nullable;
 
 /** A read of a session's, as far as it can free a row that an earlier one got wrong. */
-sealed interface Reread permits SiteRead, PassedRead, PassedRepeat {
+sealed interface Reread permits SiteRead, PassedRead, PassedRepeat, ShownRows {
   long answeredNanos();
 
   /**

@@ -6,16 +6,15 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.KeyRange;
 import tidemark.core.Scheduler;
 import tidemark.log.KeyChange;
 import tidemark.origin.LogSight;
 import tidemark.origin.Read;
-import tidemark.sql.Scanned;
 import tidemark.sql.imprint.Selection;
 import tidemark.sql.imprint.Targets;
 
@@ -38,7 +37,7 @@ public final class SessionReads {
   private static final int MAX_UNRESOLVED = 1 << 17;
   private static final int MAX_MARKS = 1 << 14;
   private static final int MAX_REREADS = 128;
-  private static final int MAX_JOINED_RANGES = 16;
+
   private static final int BYTES_OF_ENTRY = 200;
 
   final ReadSweep sweep;
@@ -87,7 +86,6 @@ public final class SessionReads {
     remember(read);
     if (read.isFresh()) {
       freshReadsLeft -= (freshReadsLeft > 0 && read.tables().contains(refusedTable)) ? 1 : 0;
-      endRepeated(read);
       return;
     }
     unresolved.add(read);
@@ -96,18 +94,10 @@ public final class SessionReads {
       SiteRead oldest = unresolved.remove();
       keep(Misses.ofAnything(oldest, oldest.throughTs() + 1));
     }
-    List<Scanned> ranges = read.extent().ranges();
-    // A search has hundreds of ranges, and a list of keys begins with one.
-    boolean isLong = ranges.size() > MAX_JOINED_RANGES;
-    for (int i = 0; i < ranges.size(); i++) {
-      KeyRange range = ranges.get(i).range();
-      if (read.isOneKey(range)) {
-        sweep.shared.onReadByKey(
-            role, range.indexId(), range.low(), read.answeredNanos(), sweep.resolvedBeforeNanos);
-      } else if (isLong) {
-        break;
-      }
-    }
+    read.forEachKey(
+        (table, key) ->
+            sweep.shared.onReadByKey(
+                role, table, key, read.answeredNanos(), sweep.resolvedBeforeNanos));
   }
 
   /** PostgreSQL has answered a query with so many rows. */
@@ -115,15 +105,22 @@ public final class SessionReads {
     remember(new PassedRead(selection, rows, sentNanos, sweep.nowNanos()));
   }
 
+  /** PostgreSQL has answered a query with these rows. */
+  public void addShown(ShownRows rows) {
+    rows.answeredNanos = sweep.nowNanos();
+    remember(rows);
+  }
+
   /** PostgreSQL has answered a query that has this {@link Extent#question}. */
   public void addRepeat(Object question, long sentNanos) {
-    if (marks.containsKey(question)) {
+    if (marks.containsKey(question)
+        || unresolved.stream().anyMatch(read -> read.extent().question().equals(question))) {
       remember(new PassedRepeat(question, sentNanos, sweep.nowNanos()));
     }
   }
 
-  public boolean hasMarks() {
-    return markCount > 0;
+  public boolean mayHaveMissed() {
+    return markCount > 0 || !unresolved.isEmpty();
   }
 
   private void remember(Reread read) {
@@ -190,7 +187,12 @@ public final class SessionReads {
 
   private void keep(@Nullable Misses misses) {
     if (misses != null) {
-      misses.byKey.forEach(mark -> sweep.shared.publish(role, mark));
+      for (Mark mark : misses.byKey) {
+        sweep
+            .shared
+            .readsOf(role, mark.table(), mark.read().answeredNanos())
+            .publish(Objects.requireNonNull(mark.key()), mark);
+      }
       if (!isClosed) {
         misses.marks.forEach(this::keep);
       }
@@ -285,6 +287,11 @@ public final class SessionReads {
     }
     byte[] row = KeyChange.isAbsent(change.after()) ? change.knownBefore() : change.knownAfter();
     return KeyChange.isUnknown(row) ? null : row;
+  }
+
+  boolean hasLogThrough(long ts) {
+    LogSight sight = sweep.backend.sight(0, Read.MAX_STALENESS_NANOS);
+    return sight != null && sight.closedTs() >= ts;
   }
 
   /** A row that another has deleted since would otherwise seem deleted by the write. */

@@ -8,7 +8,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.passthrough.wire.Note;
@@ -23,15 +25,40 @@ public final class SessionWrites {
   private static final int MAX_PROBED_ROWS = 1_000;
 
   /**
-   * A message that is on its way to run.
+   * A message that runs statements.
    *
    * @param writes all its mutations; none if its text does not say what it does
    * @param onlyReads whether it seems to, so that it is not worth a search for marks
+   * @param cameNanos when the client's bytes arrived. It cannot rest on an answer from after that.
    */
-  private record Sent(long id, long nanos, List<Write> writes, boolean onlyReads) {}
+  public record Message(
+      List<Write> writes,
+      Supplier<List<UpdateOutline>> outlines,
+      boolean onlyReads,
+      long cameNanos) {}
 
-  /** What a refusal with some detail would be for. */
-  private record Cause(Mark mark, boolean isOfOtherSession) {}
+  /** One that is on its way to run. */
+  private record Sent(
+      long id,
+      long nanos,
+      List<Write> writes,
+      List<Replacement> updates,
+      boolean onlyReads,
+      long cameNanos) {}
+
+  /**
+   * What a refusal with some detail would be for.
+   *
+   * @param mayVanish whether its row can have been written though home does not find it
+   */
+  private record Cause(Mark mark, boolean isOfOtherSession, boolean mayVanish) {
+    static boolean mayHide(Mark mark, List<Write> writes) {
+      List<Write> own =
+          writes.stream().filter(it -> it.target().oid() == mark.table().oid()).toList();
+      return mark.subject() instanceof Mark.Row
+          && (own.isEmpty() || own.stream().anyMatch(Write::mayHideRows));
+    }
+  }
 
   private final SessionReads reads;
   private final SharedReads shared;
@@ -54,12 +81,19 @@ public final class SessionWrites {
    *
    * @param asksPosition whether it is the first of those sent together that is there to write
    */
-  public Note.@Nullable Suspects onSend(
-      List<Write> writes, boolean onlyReads, boolean asksPosition) {
+  public Note.@Nullable Suspects onSend(Message message, boolean asksPosition) {
     var _ = reads.resolveAll();
-    Sent sent = new Sent(++lastId, reads.sweep.nowNanos(), writes, onlyReads);
+    long id = ++lastId;
+    List<Replacement> updates = others.onSend(id, message.writes, message.outlines);
+    Sent sent =
+        new Sent(
+            id,
+            reads.sweep.nowNanos(),
+            message.writes,
+            updates,
+            message.onlyReads,
+            message.cameNanos);
     Note.Suspects suspects = suspectsOf(sent, Set.of());
-    writes.forEach(write -> others.onSend(sent.id, write));
     // The position keeps this write from passing for one that the cache's earlier reads missed.
     if (suspects.tables().isEmpty()
         && suspects.rows().isEmpty()
@@ -96,13 +130,17 @@ public final class SessionWrites {
     return underWay.isEmpty() || underWay.element().id != id ? null : underWay.element();
   }
 
-  /** Null until the reads that bear on the statement have been resolved. */
-  public Note.@Nullable Recheck recheck(Note.Touched touched) {
+  /**
+   * Null until the reads that bear on the statement have been resolved.
+   *
+   * @param mayWait whether there is also time for the log to show who has deleted a stale row
+   */
+  public Note.@Nullable Recheck recheck(Note.Touched touched, boolean mayWait) {
     Sent sent = skipTo(touched.id());
     boolean awaitsOthers =
         underWay.stream()
             .anyMatch(
-                each -> each.writes.stream().anyMatch(it -> others.areAwaitedBy(it, each.nanos)));
+                each -> each.updates.stream().anyMatch(it -> others.areAwaitedBy(it, each.nanos)));
     if (awaitsOthers) {
       shared.hurrySweeps();
     }
@@ -116,16 +154,24 @@ public final class SessionWrites {
     List<Write> writes = sent != null && touched.isTagExact() ? sent.writes : List.of();
     List<Mark> marks =
         unspared(
-            reads
-                .marksAt(sent == null ? reads.sweep.nowNanos() : sent.nanos)
-                .filter(mark -> tables.contains(mark.table().oid())),
+            reads.marksAt(cameNanosOf(sent)).filter(mark -> tables.contains(mark.table().oid())),
             writes);
+    // This is asked first, so that the marks are brought up to at least that position.
+    boolean isLogBehind = !reads.hasLogThrough(positionToken);
+    List<Cause> found = causesAmong(marks, writes, sent);
+    if (mayWait && isLogBehind && found.stream().anyMatch(Cause::mayVanish)) {
+      return null;
+    }
     List<Note.Suspects> later =
         underWay.stream()
             .filter(each -> each.id > touched.id())
             .map(each -> suspectsOf(each, tables))
             .toList();
-    return new Note.Recheck(toProbe(marks, writes, sent), false, later);
+    return new Note.Recheck(toProbe(found, /* isUpToDate= */ true), false, later);
+  }
+
+  private long cameNanosOf(@Nullable Sent sent) {
+    return sent == null ? reads.sweep.nowNanos() : sent.cameNanos;
   }
 
   /**
@@ -135,11 +181,19 @@ public final class SessionWrites {
     List<Long> targets = sent.writes.stream().map(it -> it.target().oid()).distinct().toList();
     Set<Long> tables = new LinkedHashSet<>();
     Set<Long> spared = new HashSet<>(targets);
+    LongConsumer doubt =
+        table -> {
+          tables.add(table);
+          spared.remove(table);
+        };
+    for (Replacement update : sent.updates) {
+      if (others.areAwaitedBy(update, sent.nanos)) {
+        doubt.accept(update.table().oid());
+      }
+    }
     for (Write write : sent.writes) {
-      if (others.areAwaitedBy(write, sent.nanos)
-          || reads.unresolved().stream().anyMatch(read -> !write.spares(read))) {
-        tables.add(write.target().oid());
-        spared.remove(write.target().oid());
+      if (reads.unresolved().stream().anyMatch(read -> !write.spares(read))) {
+        doubt.accept(write.target().oid());
       }
     }
     for (SiteRead read : reads.unresolved()) {
@@ -147,7 +201,7 @@ public final class SessionWrites {
     }
     List<Mark> expected = new ArrayList<>();
     reads
-        .marksAt(sent.nanos)
+        .marksAt(sent.cameNanos)
         .forEach(
             mark -> {
               long table = mark.table().oid();
@@ -163,16 +217,20 @@ public final class SessionWrites {
             });
     List<Mark> marks = unspared(expected.stream(), sent.writes);
     if (marks.size() > MAX_EARLY_ROWS) {
-      marks.forEach(mark -> tables.add(mark.table().oid()));
-      spared.clear();
+      marks.forEach(mark -> doubt.accept(mark.table().oid()));
       marks = List.of();
+    }
+    List<Cause> found = causesAmong(marks, sent.writes, sent);
+    if (found.size() > MAX_EARLY_ROWS) {
+      found.forEach(cause -> doubt.accept(cause.mark.table().oid()));
+      found = List.of();
     }
     return new Note.Suspects(
         sent.id,
         List.copyOf(tables),
         targets,
         targets.stream().filter(spared::contains).toList(),
-        toProbe(marks, sent.writes, sent));
+        toProbe(found, /* isUpToDate= */ false));
   }
 
   /** Leaves the marks that some write may hit, and all of the tables that none names. */
@@ -196,46 +254,51 @@ public final class SessionWrites {
         .toList();
   }
 
-  private List<StaleRows> toProbe(List<Mark> marks, List<Write> writes, @Nullable Sent sent) {
-    Set<StaleRows> rows = new LinkedHashSet<>();
-    long sentNanos = sent == null ? reads.sweep.nowNanos() : sent.nanos;
+  /** Those of its own marks that still hold, and those of other sessions. */
+  private List<Cause> causesAmong(List<Mark> marks, List<Write> writes, @Nullable Sent sent) {
+    long cameNanos = cameNanosOf(sent);
     List<Mark> stale =
         marks.stream()
             .map(reads::upToDate)
-            .filter(mark -> reads.isStaleAt(mark, sentNanos))
+            .filter(mark -> reads.isStaleAt(mark, cameNanos))
             .toList();
+    List<Cause> found = new ArrayList<>();
     for (Mark mark : stale) {
       Mark probed = stale.size() > MAX_PROBED_ROWS ? mark.widened(positionToken) : mark;
-      rows.addAll(toProbe(new Cause(probed, false), writes));
+      found.add(new Cause(probed, false, Cause.mayHide(probed, writes)));
     }
     if (sent != null) {
-      for (Write write : sent.writes) {
-        Mark mark = others.markAgainst(sent.id, write, sent.nanos);
-        if (mark != null) {
-          rows.addAll(toProbe(new Cause(mark, true), List.of(write)));
-        }
+      for (Replacement update : sent.updates) {
+        // Among all of a table's rows, some may always have been hidden from this session.
+        others
+            .marksAgainst(sent.id, update, cameNanos)
+            .map(reads::upToDate)
+            .map(it -> new Cause(it, true, update.key() != null && Cause.mayHide(it, sent.writes)))
+            .forEach(found::add);
       }
     }
-    return List.copyOf(rows);
+    return found;
   }
 
-  private List<StaleRows> toProbe(Cause cause, List<Write> writes) {
-    List<Write> own =
-        writes.stream().filter(it -> it.target().oid() == cause.mark.table().oid()).toList();
-    boolean mayVanish = own.isEmpty() || own.stream().anyMatch(Write::mayHideRows);
-    List<StaleRows> rows = cause.mark.toProbe(mayVanish, mayReadKeysOf.test(cause.mark.table()));
-    if (causes.size() < 16 * MAX_PROBED_ROWS) {
-      rows.forEach(each -> causes.putIfAbsent(each.detail(), cause));
+  private List<StaleRows> toProbe(List<Cause> found, boolean isUpToDate) {
+    Set<StaleRows> all = new LinkedHashSet<>();
+    for (Cause cause : found) {
+      List<StaleRows> rows =
+          cause.mark.toProbe(cause.mayVanish, isUpToDate, mayReadKeysOf.test(cause.mark.table()));
+      if (causes.size() < 16 * MAX_PROBED_ROWS) {
+        rows.forEach(each -> causes.putIfAbsent(each.detail(), cause));
+      }
+      all.addAll(rows);
     }
-    return rows;
+    return List.copyOf(all);
   }
 
   /** Gives the table whose row has failed a statement, if the detail is known. */
   public @Nullable Target onRefused(String detail) {
     others.onRollback();
     Cause cause = causes.get(detail);
-    if (cause != null && cause.isOfOtherSession && cause.mark.subject() instanceof Mark.Row row) {
-      others.onRefusedFor(row);
+    if (cause != null && cause.isOfOtherSession) {
+      others.onRefusedFor(cause.mark);
     }
     return cause == null ? null : cause.mark.table();
   }

@@ -2,6 +2,7 @@ package tidemark.frontend.routing.saves;
 
 import java.util.List;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
@@ -35,6 +36,8 @@ public record SiteRead(
     implements Reread {
   public static final long NO_TRANSACTION = -1;
 
+  private static final int MAX_JOINED_RANGES = 16;
+
   /** Null if the range is of no table of its catalog. */
   Targets.@Nullable Target tableOf(Scanned scanned) {
     Table table = targets.catalog().tableOfIndex(scanned.range().indexId());
@@ -60,11 +63,43 @@ public record SiteRead(
     return null;
   }
 
+  /** Gives the primary keys that it has sought, or null where its ranges do not tell them. */
+  void forEachKey(BiConsumer<Targets.Target, byte @Nullable []> action) {
+    int keyedTable = 0;
+    boolean hasScanned = false;
+    List<Scanned> ranges = extent.ranges();
+    // A search has hundreds of ranges, and a list of keys begins with one.
+    boolean isLong = ranges.size() > MAX_JOINED_RANGES;
+    for (int i = 0; i < ranges.size(); i++) {
+      KeyRange range = ranges.get(i).range();
+      Targets.Target table = targets.ofTable(range.indexId());
+      if (table != null && isOneKey(table.table(), range)) {
+        action.accept(table, range.low());
+        keyedTable = table.id();
+      } else {
+        hasScanned = true;
+        if (isLong) {
+          break;
+        }
+      }
+    }
+    Criteria criteria = hasScanned ? Criteria.of(extent.sql()) : null;
+    for (int i = 0; criteria != null && !criteria.listed().isEmpty() && i < tables.size(); i++) {
+      Targets.Target table = targets.ofTable(tables.get(i));
+      if (table != null && table.id() != keyedTable && criteria.listsKeysOf(table)) {
+        action.accept(table, null);
+      }
+    }
+  }
+
   /** Whether a range holds just one primary key, which is then its lower end. */
   boolean isOneKey(KeyRange range) {
     Table table = targets.catalog().tableOfIndex(range.indexId());
-    return table != null
-        && table.primaryKey().id() == range.indexId()
+    return table != null && isOneKey(table, range);
+  }
+
+  private static boolean isOneKey(Table table, KeyRange range) {
+    return table.primaryKey().id() == range.indexId()
         && range.isPrefix()
         && Keys.countColumns(range.low()) == table.primaryKey().columns().size();
   }
@@ -87,6 +122,9 @@ public record SiteRead(
     }
     if (key == null || !(extent instanceof Extent.Run run) || !tables.contains(mark.table().id())) {
       return false;
+    }
+    if (run.includes(mark)) {
+      return true;
     }
     Criteria criteria = Criteria.of(this);
     List<Scanned> ranges = extent.ranges();

@@ -2,6 +2,7 @@ package tidemark.frontend.routing.saves;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
@@ -36,15 +37,21 @@ public record Write(
     return reach.stream().anyMatch(range -> ReadRanges.anyOverlaps(read, range));
   }
 
-  /** The one row that it updates; null if it may do anything else. */
-  Mark.@Nullable Row updatedRow() {
-    byte[] key = imprints == null || imprints.size() != 1 ? null : imprints.getFirst().updatedKey();
-    return key == null ? null : new Mark.Row(target.id(), key);
+  /** Its updates of the rows whose keys it lists. An addition replaces nothing. */
+  List<Replacement> replacements() {
+    List<Replacement> all = new ArrayList<>(1);
+    for (Imprint imprint : imprints == null || additions != 0 ? List.<Imprint>of() : imprints) {
+      for (byte[] key : Objects.requireNonNullElse(imprint.updatedKeys(), List.<byte[]>of())) {
+        all.add(new Replacement.OfRow(target, key, imprint));
+      }
+    }
+    return all;
   }
 
-  /** Those of some columns of its {@link #updatedRow} that it may give other values than these. */
-  long replacedAmong(long columns, byte @Nullable [] row) {
-    return imprints == null ? columns : imprints.getFirst().replacedAmong(columns, row);
+  /** Whether it may replace values in other rows than those. */
+  boolean hidesKeys() {
+    return additions == 0
+        && (imprints == null || imprints.stream().anyMatch(it -> it.updatedKeys() == null));
   }
 
   /** Whether it only adds to rows that a read did not choose by the columns that it assigns. */
@@ -88,10 +95,13 @@ public record Write(
 
   /** Where the log cannot name the stale rows, an update by key names the one that matters. */
   Mark narrow(Mark mark) {
-    Mark.Row row = mark.subject() instanceof Mark.Unnamed ? updatedRow() : null;
-    return row == null
+    if (!(mark.subject() instanceof Mark.Unnamed) || imprints == null || imprints.size() != 1) {
+      return mark;
+    }
+    List<byte[]> keys = imprints.getFirst().updatedKeys();
+    return keys == null || keys.size() != 1 || imprints.getFirst().mayRemoveKeys()
         ? mark
-        : new Mark(target, row, mark.missed(), mark.read(), mark.endsWithRepeat());
+        : mark.ofRow(target, keys.getFirst());
   }
 
   private boolean mayChange(Mark.Row row) {

@@ -47,7 +47,9 @@ public abstract class RoutedSession extends ClientSession<WaitingMessage> {
 
   @Override
   protected final WaitingMessage read(FramedMessage message) {
-    return new WaitingMessage(message, routing.texts);
+    WaitingMessage waiting = new WaitingMessage(message, routing.texts);
+    waiting.cameNanos = "QEF".indexOf(waiting.type) >= 0 ? routing.nowNanos() : 0;
+    return waiting;
   }
 
   /** Of the results that queued requests have fetched. */

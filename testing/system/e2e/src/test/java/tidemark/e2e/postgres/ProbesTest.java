@@ -10,7 +10,6 @@ import static tidemark.e2e.postgres.RawClient.query;
 import static tidemark.e2e.postgres.RawClient.valuesIn;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,12 +43,11 @@ class ProbesTest {
       """;
   private static final String READ = "SELECT n FROM cart WHERE id = 1";
 
-  @TempDir private static Path root;
   private static Fronted fronted;
 
   @BeforeAll
-  static void start() throws Exception {
-    fronted = Fronted.start(Files.createTempDirectory(root, "cluster"), 1, 8, SCHEMA);
+  static void start(@TempDir Path dir) throws Exception {
+    fronted = Fronted.start(dir, 1, 8, SCHEMA);
     fronted.direct("CREATE ROLE clerk LOGIN");
     fronted.trustEveryone();
   }
@@ -72,7 +70,9 @@ class ProbesTest {
         "BEGIN|SAVEPOINT s|SELECT put(1)|SELECT put(2)|ROLLBACK TO s|SELECT put(2)|COMMIT",
         "SET search_path = ''|SET client_encoding = LATIN1|INSERT INTO public.cart VALUES (2, 0)",
         "SET client_min_messages = debug1|INSERT INTO cart VALUES (2, 0)",
+        "BEGIN|ALTER TABLE cart RENAME TO c|INSERT INTO c VALUES (2, 0)|DROP TABLE c CASCADE|ABORT",
         "VACUUM cart|CREATE INDEX CONCURRENTLY i ON cart (n)|DROP INDEX CONCURRENTLY i",
+        "DECLARE c CURSOR WITH HOLD FOR SELECT id FROM cart|FETCH c|CLOSE c",
         "DO $$BEGIN PERFORM put(2); END$$"
       })
   void aStatementThatSparesTheStaleRowGetsPostgresOwnAnswers(String script) throws Exception {
@@ -104,22 +104,6 @@ class ProbesTest {
     }
     try (RawClient client = withStaleRow()) {
       assertEquals(expected, answers(client, script, false));
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aTransactionMayRenameAndDropTheStaleRowsTable(boolean isExtended) throws Exception {
-    String script =
-        "BEGIN|ALTER TABLE cart RENAME TO c|INSERT INTO c VALUES (2, 0)|DROP TABLE c CASCADE|ABORT";
-    try (RawClient client = withStaleRow();
-        RawClient direct = new RawClient(fronted.server().port(), "app")) {
-      List<String> given = answers(client, script, isExtended);
-      assertEquals(answers(direct, script, isExtended), given);
-    } finally {
-      // Some time after even such a rollback, the log can report a change of the whole table.
-      stop();
-      start();
     }
   }
 
@@ -165,7 +149,7 @@ class ProbesTest {
     }
   }
 
-  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  @Test
   void aSaveByTheQueryOfAHeldCursorIsRefused() throws Exception {
     try (RawClient client = withStaleRow()) {
       assertEquals("40001", valuesIn(client.run("DECLARE c CURSOR WITH HOLD FOR SELECT save()")));

@@ -23,7 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.FramedMessage;
-import tidemark.testkit.KnownBug;
 
 /** When the error for a stale save comes, what it says, and what it leaves of the session. */
 class RefusedSavesTest extends ShopTest {
@@ -255,7 +254,7 @@ class RefusedSavesTest extends ShopTest {
     }
   }
 
-  @KnownBug(failsWith = "expected: <> but was: <40001>")
+  @Test
   void anothersDeletionOfAStaleRowIsNotTakenForTheWritesOwn() throws Exception {
     try (Visit visit = shop.visit()) {
       visit.readStale(TOTAL, ADD);
@@ -269,7 +268,7 @@ class RefusedSavesTest extends ShopTest {
     writeToARowThatIsMadeAgain(SAVE);
   }
 
-  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  @Test
   void aRowWhoseDeletionWasMissedCannotBeDeletedIfAnotherHasJustMadeItAgain() throws Exception {
     writeToARowThatIsMadeAgain(REMOVE);
   }

@@ -27,7 +27,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.FramedMessage;
-import tidemark.testkit.KnownBug;
 
 /** For how long a row stays stale for its connection, and which reads end that. */
 class StaleRowLifetimeTest extends ShopTest {
@@ -367,7 +366,7 @@ class StaleRowLifetimeTest extends ShopTest {
     }
   }
 
-  @KnownBug(failsWith = "expected: <> but was: <40001>")
+  @Test
   void aPageThatPostgresShowsAgainFreesItsRows() throws Exception {
     String page = "SELECT * FROM cart ORDER BY id LIMIT 2";
     try (Visit visit = shop.visit()) {

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.harness.Eventually;
 import tidemark.testkit.KnownBug;
 
 /** A write is judged by what it changes, whatever the site knows of the code that does it. */
@@ -169,6 +170,72 @@ class StaleSavesBesideMigrationsTest extends ShopTest {
       shop.fronted.awaitProof("eu");
       visit.atHome("ALTER TABLE cart_line ADD spare int");
       visit.gate.seal();
+      visit.gate.releaseLog();
+      assertEquals(REFUSED, visit.errorsOf(SAVE));
+    }
+  }
+
+  @Test
+  void aMissedRewriteCountsThoughItsTableIsServedAgainBeforeTheLogComes() throws Exception {
+    try (Visit visit = shop.visit()) {
+      visit.keepsLogHeld = true;
+      visit.readStale(ROW, "ALTER TABLE cart ALTER version TYPE int USING version + 1");
+      shop.fronted.awaitProof("eu");
+      visit.gate.seal();
+      Eventually.expect(
+          "home to have compared the table",
+          () ->
+              shop.fronted.cluster().metric("db-1", "tidemark_postgres_tables{state=\"copying\"}")
+                  == 0);
+      visit.gate.releaseLog();
+      assertEquals(REFUSED, visit.errorsOf(SAVE));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ADD + "; ALTER TABLE cart ADD spare int",
+        ADD + "; ALTER TABLE cart ALTER version TYPE bigint",
+        "TRUNCATE cart; INSERT INTO cart (id, total) VALUES (1, 10)"
+      })
+  void aMissedMigrationHoldsBackASaveOnAnotherConnection(String migration) throws Exception {
+    try (Visit visit = shop.visit()) {
+      RawClient mate = visit.connect();
+      visit.keepsLogHeld = true;
+      visit.readStale(TOTAL, migration);
+      assertEquals("", Visit.errorsOf(mate, "UPDATE cart SET total = 1 WHERE id = 2"));
+      assertEquals(REFUSED, visit.aheadOfLog(() -> Visit.errorsOf(mate, SAVE)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE many ALTER n TYPE int USING n + 10",
+        "INSERT INTO many SELECT generate_series(2, 200000); UPDATE many SET n = 10"
+      })
+  void aWholesaleChangeIsMissedThoughItsSealComesAfterTheWrite(String change) throws Exception {
+    String read = "SELECT n FROM many WHERE id = 1";
+    try (Visit visit = shop.visit("INSERT INTO many VALUES (1, 1, 0)")) {
+      visit.cache(Form.QUERIES, List.of(read));
+      try (AutoCloseable _ = visit.stopStream()) {
+        visit.atHome(change);
+        assertEquals("0", RawClient.valuesIn(visit.far.run(read)));
+        assertEquals("", visit.errorsOf(SAVE_LINES));
+        visit.atHome(ADD);
+      }
+      visit.gate.releaseLog();
+      assertEquals(REFUSED, visit.errorsOf("UPDATE many SET n = 1 WHERE id = 1"));
+    }
+  }
+
+  @Test
+  void aNotificationIsNoMigrationOfTheCachesOwn() throws Exception {
+    try (Visit visit = shop.visit()) {
+      visit.keepsLogHeld = true;
+      visit.readStale(ROW, "ALTER TABLE cart ALTER version TYPE int USING version + 1");
+      assertEquals("", Visit.errorsOf(visit.connect(), "NOTIFY news"));
       visit.gate.releaseLog();
       assertEquals(REFUSED, visit.errorsOf(SAVE));
     }

@@ -22,9 +22,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
-import tidemark.testkit.KnownBug;
 
 /** Whose reads a write answers for, and which commits a read has not missed. */
 class StaleSavesInPoolsTest extends ShopTest {
@@ -55,14 +55,26 @@ class StaleSavesInPoolsTest extends ShopTest {
     }
   }
 
-  @Test
-  void aReadOfManyKeysProtectsEach() throws Exception {
-    try (Visit visit = shop.visit()) {
+  /** The site scans the table for the last, and may for any. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id IN (%s) ORDER BY id",
+        "id IN (%s) AND name > '' ORDER BY name",
+        "(id IN (%s) OR total < 0)"
+      })
+  void aReadOfManyKeysProtectsEach(String clauses) throws Exception {
+    String keys = IntStream.range(1, 40).mapToObj(String::valueOf).collect(joining(","));
+    try (Visit visit =
+        shop.visit("DELETE FROM cart_tag; INSERT INTO cart_tag VALUES (1, 'a', 0)")) {
       RawClient mate = visit.connect();
-      String keys = IntStream.range(1, 40).mapToObj(String::valueOf).collect(joining(","));
       visit.keepsLogHeld = true;
-      visit.readStale("SELECT * FROM cart WHERE id IN (" + keys + ") ORDER BY id", ADD);
-      assertEquals(REFUSED, visit.aheadOfLog(() -> errorsOf(mate, SAVE)));
+      visit.readStale(
+          "SELECT * FROM cart_tag WHERE " + clauses.formatted(keys),
+          "UPDATE cart_tag SET total = 10");
+      assertEquals(
+          REFUSED,
+          visit.aheadOfLog(() -> errorsOf(mate, "UPDATE cart_tag SET total = 1 WHERE id = 1")));
     }
   }
 
@@ -76,12 +88,37 @@ class StaleSavesInPoolsTest extends ShopTest {
     }
   }
 
-  @KnownBug(failsWith = "expected: <40001> but was: <>")
-  void anUpdateThatTheSiteCannotReadIsRefusedToo() throws Exception {
-    try (Visit visit = shop.visit()) {
-      RawClient mate = visit.connect();
-      visit.readStale(ROW, ADD);
-      assertEquals(REFUSED, errorsOf(mate, "UPDATE cart SET (total, note) = (1, '') WHERE id = 1"));
+  /** Each sets a column of the row with a key. */
+  static List<String> spellings() {
+    return List.of(
+        "UPDATE cart SET (%s, owner) = (1, '') WHERE id = %d",
+        "UPDATE ONLY public.cart AS c SET %s = 1 WHERE c.id = %d RETURNING *",
+        "UPDATE cart SET %s = 1, updated_at = CURRENT_TIMESTAMP(3) WHERE id = %d",
+        "UPDATE cart SET %s = 1 WHERE id IN (3, %d)",
+        "UPDATE cart SET %s = 1 WHERE id IN (" + "77, ".repeat(40) + "%d)",
+        "UPDATE cart SET %s = 1, owner = '" + "x".repeat(70_000) + "' WHERE id = %d",
+        "UPDATE cart SET %s = 1 FROM (VALUES (%d)) AS given (key) WHERE id = key",
+        "WITH saved AS (UPDATE cart SET %s = 1 WHERE id = %d RETURNING id) TABLE saved",
+        "UPDATE basket SET %s_now = 1 WHERE number = %d",
+        "INSERT INTO cart (id) VALUES (%2$d) ON CONFLICT (id) DO UPDATE SET %1$s = 1");
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("spellings")
+  void anUpdateByKeyIsJudgedAlikeInAnySpelling(String spelling) throws Exception {
+    String view =
+        "CREATE OR REPLACE VIEW basket AS SELECT id AS number, total AS total_now, version AS version_now FROM cart";
+    for (boolean isLogHeld : List.of(false, true)) {
+      try (Visit visit = shop.visit(view)) {
+        RawClient mate = visit.connect();
+        visit.keepsLogHeld = isLogHeld;
+        visit.readStale(ROW, "UPDATE cart SET total = 10 WHERE id = 1");
+        visit.assertNamesTheMissedCommit(
+            visit.aheadOfLog(() -> mate.run(spelling.formatted("total", 1))));
+        assertEquals("", errorsOf(mate, spelling.formatted("total", 2)), "another row");
+        assertEquals("", errorsOf(mate, spelling.formatted("version", 1)), "another column");
+        assertEquals("10", visit.atHome(TOTAL));
+      }
     }
   }
 
@@ -114,6 +151,8 @@ class StaleSavesInPoolsTest extends ShopTest {
   @ValueSource(
       strings = {
         RAISE,
+        "UPDATE ONLY cart SET total = total + 1 WHERE id = 1",
+        "UPDATE cart SET total = total + 1, updated_at = CURRENT_TIMESTAMP(3) WHERE id = 1",
         "UPDATE cart SET note = 'mine' WHERE id = 1",
         "UPDATE cart SET total = 1 WHERE id = 2",
         SAVE + " AND version = 1"
@@ -222,7 +261,7 @@ class StaleSavesInPoolsTest extends ShopTest {
     }
   }
 
-  @KnownBug(failsWith = "40001")
+  @Test
   void aPoolsOwnNextWriteByAFunctionIsNotOneThatItsReadHasMissed() throws Exception {
     try (Visit visit = shop.visit()) {
       RawClient mate = visit.connect();
