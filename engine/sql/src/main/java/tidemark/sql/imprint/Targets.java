@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -66,7 +67,9 @@ public final class Targets {
   private final boolean mayCompareOtherwise;
   private final Map<String, List<Target>> byName = new HashMap<>();
 
-  /** Filled at the first {@link #ofTable}. */
+  /** The schema and name of each table by its name in the mirror, once that has been asked for. */
+  private final Map<String, Map.Entry<String, String>> places = new HashMap<>();
+
   private final Map<Integer, Target> byId = new HashMap<>();
 
   public Targets(Catalog catalog) {
@@ -100,9 +103,7 @@ public final class Targets {
       Definitions.Schema found = schemas.get(schema);
       Definitions.Entry entry = found == null ? null : found.relations().get(name);
       if (entry != null) {
-        return entry instanceof Definitions.Mirrored table
-            ? ofTable(catalog.requireTable(table.name()).primaryKey().id())
-            : null;
+        return in(schema, name);
       }
     }
     return null;
@@ -116,20 +117,34 @@ public final class Targets {
 
   /** By the id of its primary index. */
   public @Nullable Target ofTable(int id) {
-    if (byId.isEmpty()) {
+    Target known = byId.get(id);
+    Table table = known == null ? catalog.tableOfIndex(id) : null;
+    if (table == null || table.primaryKey().id() != id) {
+      return known;
+    }
+    if (places.isEmpty()) {
       schemas.forEach(
           (schema, contents) ->
               contents
                   .relations()
                   .forEach(
                       (name, entry) -> {
-                        if (entry instanceof Definitions.Mirrored table) {
-                          Target target = targetOf(schema, name, table);
-                          byId.put(target.id(), target);
+                        if (entry instanceof Definitions.Mirrored mirrored) {
+                          places.put(mirrored.name(), Map.entry(schema, name));
                         }
                       }));
     }
-    return byId.get(id);
+    Map.Entry<String, String> place = places.get(table.name());
+    return place == null ? null : in(place.getKey(), place.getValue());
+  }
+
+  private @Nullable Target in(String schema, String name) {
+    return Objects.requireNonNull(schemas.get(schema)).relations().get(name)
+            instanceof Definitions.Mirrored table
+        ? byId.computeIfAbsent(
+            catalog.requireTable(table.name()).primaryKey().id(),
+            _ -> targetOf(schema, name, table))
+        : null;
   }
 
   private Target targetOf(String schema, String name, Definitions.Mirrored mirrored) {
