@@ -99,7 +99,9 @@ Nearly all are again in the two places that rest on a statement's text: the rule
 read. The log and the probe, which decide the rest, gave one fault between them. If this is changed again, have
 PostgreSQL name the rows of a pool's write too, and the site's grammar will drop out of that rule.
 
-## What stays open
+## What stayed open
+
+[A later entry](closing-the-stale-save-check.md) settles several of these.
 
 - The check has about 3,600 lines in the site and the gateway together, so it has missed the goal of 2,000.
 - The known issues list the tester's other finds. Not each has a test yet.

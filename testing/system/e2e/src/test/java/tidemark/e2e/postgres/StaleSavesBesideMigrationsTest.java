@@ -241,6 +241,17 @@ class StaleSavesBesideMigrationsTest extends ShopTest {
     }
   }
 
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  void theCachesOwnMigrationHidesNoneThatWasMissed() throws Exception {
+    try (Visit visit = shop.visit()) {
+      visit.keepsLogHeld = true;
+      visit.readStale(ROW, "ALTER TABLE cart ALTER version TYPE int USING version + 1");
+      assertEquals("", Visit.errorsOf(visit.connect(), "CREATE TABLE other (n int)"));
+      visit.gate.releaseLog();
+      assertEquals(REFUSED, visit.errorsOf(SAVE));
+    }
+  }
+
   @Test
   void anAdditionToATableWithoutAKeyCommitsAfterMigrations() throws Exception {
     try (Visit visit = shop.visit()) {
