@@ -234,7 +234,7 @@ class StaleSavesBesideMigrationsTest extends ShopTest {
   void aNotificationIsNoMigrationOfTheCachesOwn() throws Exception {
     try (Visit visit = shop.visit()) {
       visit.keepsLogHeld = true;
-      visit.readStale(ROW, "ALTER TABLE cart ALTER version TYPE int USING version + 1");
+      visit.readStale(ROW, "ALTER TABLE cart ALTER version TYPE bigint USING version + 1");
       assertEquals("", Visit.errorsOf(visit.connect(), "NOTIFY news"));
       visit.gate.releaseLog();
       assertEquals(REFUSED, visit.errorsOf(SAVE));
@@ -245,7 +245,7 @@ class StaleSavesBesideMigrationsTest extends ShopTest {
   void theCachesOwnMigrationHidesNoneThatWasMissed() throws Exception {
     try (Visit visit = shop.visit()) {
       visit.keepsLogHeld = true;
-      visit.readStale(ROW, "ALTER TABLE cart ALTER version TYPE int USING version + 1");
+      visit.readStale(ROW, "ALTER TABLE cart ALTER version TYPE bigint USING version + 1");
       assertEquals("", Visit.errorsOf(visit.connect(), "CREATE TABLE other (n int)"));
       visit.gate.releaseLog();
       assertEquals(REFUSED, visit.errorsOf(SAVE));
