@@ -9,7 +9,6 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.replication.LogSequenceNumber;
 import tidemark.core.Scheduler;
-import tidemark.gateway.connection.Trial;
 import tidemark.gateway.effects.CatalogGraph;
 import tidemark.gateway.effects.Lookout;
 import tidemark.gateway.effects.Lookout.Look;
@@ -146,10 +145,7 @@ public final class CatalogWatch {
   }
 
   private void maybeStart() {
-    long earlyNanos = lookedNanos + 1_000_000 - scheduler.nowNanos();
-    if (Trial.pacesLooks && served == null && !next.isEmpty() && earlyNanos > 0) {
-      scheduler.schedule(earlyNanos, this::maybeStart);
-    } else if (served == null && !next.isEmpty()) {
+    if (served == null && !next.isEmpty()) {
       served = next;
       next = new ArrayList<>();
       beganNanos = scheduler.nowNanos();

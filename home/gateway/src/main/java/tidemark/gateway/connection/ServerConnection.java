@@ -112,8 +112,6 @@ public final class ServerConnection extends ChannelInboundHandlerAdapter
   private @Nullable OwnQuery ownQuery;
   private long transfers;
   private int unseenCloses;
-  private volatile boolean hasMoved;
-  private boolean isMoving;
   private boolean isPaused;
   private boolean isDelivering;
   private boolean hasEnded;
@@ -216,7 +214,7 @@ public final class ServerConnection extends ChannelInboundHandlerAdapter
 
   public void flush() {
     ByteBuf bytes = unsent;
-    if (bytes != null && !isMoving) {
+    if (bytes != null) {
       unsent = null;
       transfers++;
       var _ = channel.writeAndFlush(bytes, channel.voidPromise());
@@ -340,36 +338,6 @@ public final class ServerConnection extends ChannelInboundHandlerAdapter
   public void channelRead(ChannelHandlerContext context, Object read) {
     byte[] bytes = ByteBufUtil.getBytes((ByteBuf) read);
     ((ByteBuf) read).release();
-    if (hasMoved) {
-      scheduler.execute(() -> onRead(bytes));
-    } else {
-      onRead(bytes);
-    }
-  }
-
-  /** Leaves the socket's system calls to another loop. */
-  public void maybeMove() {
-    if (Trial.movesSockets && !hasMoved) {
-      hasMoved = true;
-      channel.pipeline().firstContext().deregister();
-      isMoving = true;
-      scheduler.execute(
-          () ->
-              scheduler.execute(
-                  () ->
-                      Trial.SOCKETS
-                          .register(channel)
-                          .addListener(
-                              _ ->
-                                  scheduler.execute(
-                                      () -> {
-                                        isMoving = false;
-                                        flush();
-                                      }))));
-    }
-  }
-
-  private void onRead(byte[] bytes) {
     transfers++;
     IntConsumer waiter = awaitsByte;
     awaitsByte = null;

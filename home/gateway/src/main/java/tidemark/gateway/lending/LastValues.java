@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.connection.Trial;
 import tidemark.gateway.effects.CatalogGraph;
 import tidemark.gateway.effects.Code;
 import tidemark.gateway.effects.Consequences;
@@ -89,12 +88,12 @@ public final class LastValues {
       readings.pollFirstEntry();
     }
     connection.query(
-        Trial.discardsApart ? READ.replace("DISCARD SEQUENCES", "") : READ,
+        READ,
         outcome -> {
           SqlException error = outcome.error();
-          if (error == null && !Trial.discardsApart) {
+          if (error == null) {
             connection.residue().onSequencesDiscarded();
-          } else if (error != null && error.state().startsWith("42")) {
+          } else if (error.state().startsWith("42")) {
             unable.add(loginOf(connection));
           }
           reading.dueNanos = null;

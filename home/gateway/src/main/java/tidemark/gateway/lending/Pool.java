@@ -276,7 +276,6 @@ public final class Pool {
       // A message that has no answer stops that clock, which the site keeps for its sessions.
       connection.sendNow(FramedMessage.FLUSH);
     }
-    connection.maybeMove();
     stock.idle.add(connection);
     connection.handOver(new Idle(connection));
     connection.resume();

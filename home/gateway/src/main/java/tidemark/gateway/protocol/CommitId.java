@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.connection.Trial;
 import tidemark.gateway.effects.Effect;
 import tidemark.gateway.lending.Pool;
 import tidemark.gateway.session.HeldStatements;
@@ -107,7 +106,6 @@ final class CommitId {
         || (standing != Course.Standing.IMPLICIT && standing != Course.Standing.BLOCK)
         || exchange.hasFailed()
         || pool.hidesXids
-        || Trial.skipsXid
         || !pool.isMirrored(connection.login)
         || !exchange.transaction.mayHaveWritten()) {
       return false;
