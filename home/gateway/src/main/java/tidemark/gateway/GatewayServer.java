@@ -1,5 +1,6 @@
 package tidemark.gateway;
 
+import io.netty.channel.EventLoopGroup;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -20,6 +21,7 @@ import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.postgres.accord.Accord;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.transport.loop.EventLoopScheduler;
+import tidemark.transport.loop.SocketTypes;
 import tidemark.transport.tls.Credentials;
 
 /** A home node's pool, on a thread of its own, so that a long {@code COPY} holds up no log. */
@@ -30,7 +32,12 @@ public final class GatewayServer implements AutoCloseable {
   private static final long DRAIN_NANOS = 4 * Scheduler.SECONDS;
   private static final long STEP_NANOS = 200 * Scheduler.MILLIS;
 
+  /** Two keep up with all that the pool's thread can give them. */
+  private static final int SOCKET_LOOPS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
+
   private final EventLoopScheduler own = new EventLoopScheduler("pool");
+  private final EventLoopGroup sockets = own.newLoops("pool-sockets", SOCKET_LOOPS);
   private final GatewayService service;
 
   /**
@@ -52,7 +59,7 @@ public final class GatewayServer implements AutoCloseable {
         own.call(
             () ->
                 new GatewayService(
-                    new GatewayLoop(own),
+                    new GatewayLoop(own, sockets),
                     network.apply(own),
                     url,
                     timeline,
@@ -111,6 +118,7 @@ public final class GatewayServer implements AutoCloseable {
     own.execute(service.pool.retirement::closeAll);
     LockSupport.parkNanos(STEP_NANOS);
     own.close();
+    SocketTypes.stop(sockets);
     service.pool.watches.close();
     service.roles.close();
     service.probe.close();

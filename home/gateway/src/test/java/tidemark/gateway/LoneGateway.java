@@ -1,5 +1,6 @@
 package tidemark.gateway;
 
+import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -28,13 +29,15 @@ import tidemark.postgres.accord.Accord;
 import tidemark.postgres.accord.Claim;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.transport.loop.EventLoopScheduler;
+import tidemark.transport.loop.SocketTypes;
 import tidemark.transport.tls.Credentials;
 
-/** A gateway with no mirror, and a site's end of the tunnel to it, on one thread. */
+/** A gateway with no mirror, and a site's end of the tunnel to it. */
 final class LoneGateway implements AutoCloseable {
   private static final Peer SELF = new Peer("db-1", "home", "127.0.0.1:1");
 
   private final EventLoopScheduler loop = new EventLoopScheduler("pool");
+  private final EventLoopGroup sockets = loop.newLoops("pool-sockets", 1);
   private final Random random = new Random(1);
   private final String database;
   private final Accord accord;
@@ -49,7 +52,7 @@ final class LoneGateway implements AutoCloseable {
         loop.call(
             () ->
                 new GatewayService(
-                    new GatewayLoop(loop),
+                    new GatewayLoop(loop, sockets),
                     network,
                     url,
                     new NoMirror(),
@@ -81,6 +84,7 @@ final class LoneGateway implements AutoCloseable {
   public void close() {
     loop.execute(service.pool.retirement::closeAll);
     loop.close();
+    SocketTypes.stop(sockets);
     service.pool.watches.close();
     service.roles.close();
     service.probe.close();

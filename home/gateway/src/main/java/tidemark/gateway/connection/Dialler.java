@@ -416,11 +416,19 @@ public final class Dialler {
       } else if (!opened.channel.isOpen()) {
         onClosed();
       } else if (!isOver) {
-        isOver = true;
-        firstHost = hostIndex;
         // However it is closed, even by a kill. A FIN would wait behind what PostgreSQL has not
         // read.
         opened.channel.config().setOption(ChannelOption.SO_LINGER, 0);
+        scheduler.offload(opened.channel, () -> onOffloaded(opened));
+      }
+    }
+
+    private void onOffloaded(ServerConnection opened) {
+      if (!opened.channel.isOpen()) {
+        onClosed();
+      } else if (!isOver) {
+        isOver = true;
+        firstHost = hostIndex;
         reply.succeed(opened);
       }
     }

@@ -5,6 +5,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetAddress;
@@ -14,10 +16,21 @@ import java.util.concurrent.Executor;
 import tidemark.transport.loop.EventLoopScheduler;
 import tidemark.transport.loop.SocketTypes;
 
-/** A real event loop, with real sockets. */
-public record GatewayLoop(EventLoopScheduler loop) implements GatewayThread {
+/**
+ * A real event loop, with real sockets.
+ *
+ * @param sockets the loops that take connections over once they have logged in, since sending costs
+ *     as much as all else that a write does here. See journal/cost-of-a-write.md.
+ */
+public record GatewayLoop(EventLoopScheduler loop, EventLoopGroup sockets)
+    implements GatewayThread {
   private static final int CONNECT_MILLIS = 1_500;
   private static final int SILENCE_MILLIS = 4_000;
+
+  /** One that keeps its sockets. */
+  public GatewayLoop(EventLoopScheduler loop) {
+    this(loop, loop.eventLoop());
+  }
 
   @Override
   public long nowNanos() {
@@ -81,6 +94,18 @@ public record GatewayLoop(EventLoopScheduler loop) implements GatewayThread {
           }
         });
     return connecting;
+  }
+
+  @Override
+  public void offload(Channel channel, Runnable then) {
+    EventLoop target = sockets.next();
+    if (target.inEventLoop()) {
+      then.run();
+    } else {
+      channel
+          .deregister()
+          .addListener(_ -> target.register(channel).addListener(_ -> execute(then)));
+    }
   }
 
   @Override

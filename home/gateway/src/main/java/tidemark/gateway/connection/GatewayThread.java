@@ -21,6 +21,14 @@ public interface GatewayThread extends Scheduler {
 
   ChannelFuture connect(SocketAddress address);
 
+  /**
+   * May hand a socket to another thread, which then makes its system calls and runs its handlers.
+   * Nothing is to be sent until the task has run, on this thread.
+   */
+  default void offload(Channel channel, Runnable then) {
+    then.run();
+  }
+
   /** Whether its server's machine has for a moment acknowledged nothing, and may be dead. */
   default boolean isFallingSilent(Channel channel) {
     return false;

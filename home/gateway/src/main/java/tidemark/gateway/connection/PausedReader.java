@@ -94,8 +94,17 @@ final class PausedReader {
   }
 
   private void resize(int bytes) {
-    if (bytes != receiveBytes && channel.isOpen()) {
+    if (bytes != receiveBytes) {
       receiveBytes = bytes;
+      setReceiveBuffer(bytes);
+    }
+  }
+
+  /** On the socket's thread, which could otherwise close it meanwhile. */
+  private void setReceiveBuffer(int bytes) {
+    if (!channel.eventLoop().inEventLoop()) {
+      channel.eventLoop().execute(() -> setReceiveBuffer(bytes));
+    } else if (channel.isOpen()) {
       channel.config().setOption(ChannelOption.SO_RCVBUF, bytes);
     }
   }

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.netty.channel.socket.DuplexChannel;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,10 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Splitter;
 
-/** One connection to PostgreSQL, and what the last session to use it has left there. */
+/**
+ * One connection to PostgreSQL, and what the last session to use it has left there. All of that is
+ * the pool's thread's. The channel's handlers may run on another, and only pass its events on.
+ */
 public final class ServerConnection extends ChannelInboundHandlerAdapter
     implements Restoration.Target {
   private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
@@ -41,6 +46,9 @@ public final class ServerConnection extends ChannelInboundHandlerAdapter
 
   /** Linux doubles it. */
   static final int RECEIVE_BYTES = 64 << 10;
+
+  /** The socket's thread stops reading while the pool's has yet to take so much. */
+  private static final int MAX_TRANSIT_BYTES = 2 * RECEIVE_BYTES;
 
   /** Whoever is using the connection. */
   public interface Listener {
@@ -105,6 +113,8 @@ public final class ServerConnection extends ChannelInboundHandlerAdapter
   private final GatewayThread scheduler;
   private final Splitter splitter = new Splitter("DdV", MAX_WHOLE_BYTES).cuttingLongReports();
   private final PausedReader pausedReader;
+  private final EventLoop firstLoop;
+  private final AtomicInteger transitBytes = new AtomicInteger();
   private Listener listener;
   private byte[] key = {};
   private @Nullable IntConsumer awaitsByte;
@@ -122,6 +132,7 @@ public final class ServerConnection extends ChannelInboundHandlerAdapter
     this.scheduler = scheduler;
     this.channel = channel;
     this.login = login;
+    firstLoop = channel.eventLoop();
     madeNanos = scheduler.nowNanos();
     this.listener = listener;
     pausedReader = new PausedReader(scheduler, channel, splitter::queuedBytes);
@@ -306,9 +317,10 @@ public final class ServerConnection extends ChannelInboundHandlerAdapter
       unsent.release();
       unsent = null;
     }
-    if (channel.isOpen()) {
-      // From below TLS, which would first wait to send its goodbye.
-      var _ = channel.pipeline().firstContext().close();
+    // From below TLS, which would first wait to send its goodbye. A closed channel has no handlers.
+    ChannelHandlerContext lowest = channel.pipeline().firstContext();
+    if (lowest != null) {
+      var _ = lowest.close();
     }
   }
 
@@ -338,6 +350,25 @@ public final class ServerConnection extends ChannelInboundHandlerAdapter
   public void channelRead(ChannelHandlerContext context, Object read) {
     byte[] bytes = ByteBufUtil.getBytes((ByteBuf) read);
     ((ByteBuf) read).release();
+    if (firstLoop.inEventLoop()) {
+      onRead(bytes);
+      return;
+    }
+    boolean isAhead = transitBytes.addAndGet(bytes.length) > MAX_TRANSIT_BYTES;
+    if (isAhead) {
+      channel.config().setAutoRead(false);
+    }
+    scheduler.execute(
+        () -> {
+          transitBytes.addAndGet(-bytes.length);
+          onRead(bytes);
+          if (isAhead && (!isPaused || isClosed)) {
+            channel.config().setAutoRead(true);
+          }
+        });
+  }
+
+  private void onRead(byte[] bytes) {
     transfers++;
     IntConsumer waiter = awaitsByte;
     awaitsByte = null;
@@ -396,8 +427,11 @@ public final class ServerConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    hasEnded = true;
-    scheduler.execute(this::deliver);
+    scheduler.execute(
+        () -> {
+          hasEnded = true;
+          deliver();
+        });
   }
 
   @Override

@@ -1,5 +1,6 @@
 package tidemark.gateway.connection;
 
+import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import java.util.concurrent.Future;
@@ -45,13 +46,20 @@ final class SilenceWatch implements Runnable {
     if (!channel.isActive()) {
       return false;
     }
-    EpollTcpInfo now = channel.tcpInfo();
-    return (now.retransmits() > 0 || now.probes() > 0) && now.lastAckRecv() >= DOUBT_MILLIS;
+    try {
+      EpollTcpInfo now = channel.tcpInfo();
+      return (now.retransmits() > 0 || now.probes() > 0) && now.lastAckRecv() >= DOUBT_MILLIS;
+    } catch (ChannelException _) {
+      // Its own thread has just closed it.
+      return false;
+    }
   }
 
   @Override
   public void run() {
-    if (channel.isActive()) {
+    if (!channel.eventLoop().inEventLoop()) {
+      channel.eventLoop().execute(this);
+    } else if (channel.isActive()) {
       channel.tcpInfo(info);
       boolean isOwedAnswer = info.retransmits() > 0 || info.probes() >= MAX_UNANSWERED_PROBES;
       if (isOwedAnswer && info.lastAckRecv() >= silenceMillis) {

@@ -106,7 +106,7 @@ final class Eviction {
       }
       // The role or the server may be at its limit. A place that was freed could go to another.
       pool.stock.idle.remove(idle);
-      idle.channel.closeFuture().addListener(_ -> pool.scheduler.guarded(pool::onGone));
+      idle.channel.closeFuture().addListener(_ -> pool.scheduler.execute(pool::onGone));
       succeed(idle);
     }
 

@@ -3,6 +3,7 @@ package tidemark.gateway.connection;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.netty.channel.EventLoopGroup;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
@@ -39,6 +40,7 @@ import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.testkit.Postgres;
 import tidemark.transport.loop.EventLoopScheduler;
+import tidemark.transport.loop.SocketTypes;
 
 /** Logs in to a real PostgreSQL in each way that it offers. */
 class DiallerTest {
@@ -55,6 +57,7 @@ class DiallerTest {
 
   private static Postgres server;
   private static EventLoopScheduler scheduler;
+  private static EventLoopGroup sockets;
   private static Path folder;
   private static X509Bundle authority;
   private static X509Bundle own;
@@ -112,6 +115,7 @@ class DiallerTest {
         PosixFilePermissions.fromString("rw-r--r--"));
     server.resume();
     scheduler = new EventLoopScheduler("test");
+    sockets = scheduler.newLoops("sockets", 1);
   }
 
   private static X509Bundle authority(String name) throws Exception {
@@ -127,6 +131,7 @@ class DiallerTest {
   @AfterAll
   static void stop() throws IOException {
     scheduler.close();
+    SocketTypes.stop(sockets);
     server.close();
   }
 
@@ -334,7 +339,8 @@ class DiallerTest {
     String url =
         "postgresql://tidemark@%s:%d/postgres?%s"
             .formatted(host, port, parameters.replace("$", folder.toString()));
-    return new Dialler(new GatewayLoop(scheduler), PostgresUrl.parse(url, _ -> null), true);
+    return new Dialler(
+        new GatewayLoop(scheduler, sockets), PostgresUrl.parse(url, _ -> null), true);
   }
 
   private static String logIn(Dialler dialler, String role, String password) throws Exception {
