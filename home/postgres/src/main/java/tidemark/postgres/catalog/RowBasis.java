@@ -1,6 +1,9 @@
 package tidemark.postgres.catalog;
 
+import java.util.AbstractList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
@@ -14,6 +17,31 @@ import tidemark.core.ByteWriter;
  * @param slots one for each column that the table has ever had, in the order of their numbers
  */
 public record RowBasis(long table, List<Integer> key, List<Slot> slots, List<Heap> heaps) {
+  public RowBasis {
+    heaps = heaps.size() > 1 ? new Partitions(heaps) : heaps;
+  }
+
+  /** A table may have thousands, and each is looked up at a migration. */
+  private static final class Partitions extends AbstractList<Heap> {
+    private final List<Heap> inOrder;
+    private final Map<Long, Heap> byId = new HashMap<>();
+
+    Partitions(List<Heap> heaps) {
+      inOrder = List.copyOf(heaps);
+      heaps.forEach(heap -> byId.put(heap.oid, heap));
+    }
+
+    @Override
+    public Heap get(int index) {
+      return inOrder.get(index);
+    }
+
+    @Override
+    public int size() {
+      return inOrder.size();
+    }
+  }
+
   /**
    * A place in the stored rows.
    *
@@ -75,7 +103,9 @@ public record RowBasis(long table, List<Integer> key, List<Slot> slots, List<Hea
 
   /** Null if it has no such heap. */
   public @Nullable Heap heap(long oid) {
-    return heaps.stream().filter(heap -> heap.oid == oid).findAny().orElse(null);
+    return heaps instanceof Partitions partitions
+        ? partitions.byId.get(oid)
+        : heaps.stream().filter(heap -> heap.oid == oid).findAny().orElse(null);
   }
 
   /** Null unless every heap is published. It leaves out what does not bear on reading them. */
