@@ -24,6 +24,10 @@ class ClockTest {
       int local = 0;
       for (int i = 0; i < 30; i++) {
         Session writer = i % 2 == 0 ? far : admin;
+        if (writer.equals(admin)) {
+          // The last read would count as having missed this write, and the next would be refused.
+          fronted.closeReads();
+        }
         writer.read("UPDATE pass SET ends = clock_timestamp() RETURNING id");
         String token = i % 2 == 0 ? "0" : admin.read("SELECT pg_current_wal_insert_lsn()");
         assertEquals("0", far.read("/* tidemark.token=" + token + " */ " + VALID));
