@@ -427,11 +427,10 @@ public final class CacheNode implements Backend {
       }
       long arrivalNanos = arrivals.arrivalNanosOf(read.call());
       LabellingSink sink = new LabellingSink(read, reply);
-      Read lowered = sink.lower(held);
-      if (meetsOwnWrites(held, lowered, arrivalNanos, reply)) {
+      if (meetsOwnWrites(held, read, arrivalNanos, reply)) {
         return true;
       }
-      Demand demand = entrance.admit(held, lowered, arrivalNanos, 0, sink, arrivals);
+      Demand demand = entrance.admit(held, sink.lower(held), arrivalNanos, 0, sink, arrivals);
       if (demand == null || (demand.floor.proved() && reads.answer(held, demand))) {
         practice.onRead(read.call(), ++count);
         touched = sink.needsSeal() ? sink.read : null;
@@ -510,11 +509,14 @@ public final class CacheNode implements Backend {
     public void deliver(HomeRead.Answer answer, Source source) {
       Holdings held = holdings;
       boolean isEarly = loweredTs != 0 && answer.fill().throughTs() < read.token();
-      if (isEarly && (held == null || !passing.carries(held, read, answer))) {
+      boolean mayMeetOwn =
+          !read.own().isEmpty()
+              && (held == null
+                  || OwnWritesCheck.mayAffect(read.own(), read.call(), answer.fill(), held));
+      // The seal brings the rows that a transaction has locked, which may yet clear its writes.
+      if (isEarly && (held == null || mayMeetOwn || !passing.carries(held, read, answer))) {
         onNeedingSeal();
-      } else if (!read.own().isEmpty()
-          && (held == null
-              || OwnWritesCheck.mayAffect(read.own(), read.call(), answer.fill(), held))) {
+      } else if (mayMeetOwn) {
         report(OwnWrites.met());
       } else {
         entrance.onAnswer(source);

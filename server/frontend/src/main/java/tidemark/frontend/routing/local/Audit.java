@@ -111,7 +111,15 @@ final class Audit {
     // An error brings no token, but a strong read follows it just as well.
     Read again = new Read(call, token, 0, 0, verdict.catalogVersion);
     routing.backend.read(
-        again, 0, Reply.of(this::confirm, _ -> end(Outcome.UNDECIDED), () -> deadline != null));
+        again, 0, Reply.of(this::awaitLog, _ -> end(Outcome.UNDECIDED), () -> deadline != null));
+  }
+
+  /** Home may have answered before this node has the log that could explain a difference. */
+  private void awaitLog(ReadResult again) {
+    routing.backend.awaitLog(
+        Math.max(token, again.label()),
+        Read.MAX_STALENESS_NANOS,
+        Reply.of(_ -> confirm(again), _ -> end(Outcome.UNDECIDED), () -> deadline != null));
   }
 
   private void confirm(ReadResult again) {
