@@ -33,6 +33,8 @@ model, which had not written the code in question.
 - [Agreeing on offsets without a quorum](agreeing-on-offsets.md)
 - [Upgrading with two clusters](two-clusters.md), and [the formats that they share](workings/shared-formats.md)
 - [Sharing the gateways' work, and waiting one's turn](sharing-the-gateways-work.md)
+- [The cost of a write, and the gateway's threads](cost-of-a-write.md)
+- [Telling the site which commit a reply confirms](naming-a-commit.md)
 - [Adopting a primary: what tells a copy of its disk from the real one](adopting-a-primary.md)
 - [The record of a cluster's servers](the-record-of-servers.md)
 - [A new home node needs a witness](a-new-node-needs-a-witness.md)

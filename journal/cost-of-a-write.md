@@ -1,111 +1,83 @@
-# What a write costs PostgreSQL
+# The cost of a write, and the gateway's threads
 
 ## The problem
 
-With 400 clients on one prepared `UPDATE`, a write through a cache cost PostgreSQL 378 µs, and a direct one
-114. Nearly every write found a connection that another session had used. It was reset with eight statements,
-the statement was parsed and planned again, and a further query fetched the WAL position.
+Two home nodes of three have to carry 30,000 writes a second, so each needs 15,000, and PostgreSQL should pay at most 1.3
+times what a direct write costs it. The gateway had one thread. On quiet cores that thread was full at 7,800 to 9,100
+writes a second, with 25 of 32 cores idle.
 
-## What changed
+## How it was measured
 
-- **Nothing is reset that the catalog shows to be untouched**, and **commits share one query** for their
-  position. Both came with [judging by the catalog](judging-by-the-catalog.md).
-- **Statements stay on their connections.** Keeping them under the clients' names was the smaller change, but
-  JDBC and Rails number theirs in order of use, so equal names would rarely have equal texts. They get names
-  of ours instead, which are put into each Bind and taken out of errors. The key has the text, the types, the
-  columns that the client was told, the settings that bear on parsing, and the catalog's version. A text that
-  may fix the time, or fold in a setting, is not shared.
+`pgbench` sent prepared updates of one row, with skewed keys among a million, from 900 connections to one cache 20 ms
+from one home node. PostgreSQL 15 had `fsync` off and gave the pool 100 connections. All ran on one virtual machine with
+32 cores of an AMD EPYC. Each figure is the range of three alternating runs, of 3 s each after a warm-up, and each run
+checked that the table's sum had risen by the number of confirmed writes. Processor time comes from `/proc`. The direct
+writes came at 15,000 a second from 32 connections, with the mirror following them too. No session read, so no write had
+a probe.
 
-An existing test caught the one fault: a stranger saw the shared texts in `pg_prepared_statements`. They are
-now closed before any statement that may read that view.
+Commit 7b6818e4 has all the variants below behind switches, so that one process could run them in turn.
 
-## Measured
+## The roofline
 
-On a quiet machine of 8 cores, with PostgreSQL on two, a write cost 261 µs at 6,661 a second, against 159 µs
-directly. That is 1.64 times, and misses the target of 1.3. It is one run of both changes together; neither
-was timed alone, and what remains has not been broken down. The candidates are the seals, which follow each
-other without a pause while writes come through the pool, and the shared look. An insert that takes a
-sequence's value also pays for a `DISCARD SEQUENCES` whenever its connection changes hands.
+A held commit takes two round trips to PostgreSQL, so a write needs two sends and two receives.
 
-Two later runs on such machines gave 1.90 and 2.04 times. The second was broken down by process, over three seconds:
+| Stage | µs a write | Its limit, a second |
+|---|---|---|
+| Those system calls, with Netty. On loopback a send also delivers the packet and wakes the backend | 61 to 66 | 16,000 for each loop |
+| The gateway's own logic | 61 to 71 | 16,000, on its one thread |
+| Home's QUIC thread | 32 to 35 | 30,000 |
+| The cache's QUIC thread | 37 to 42 | 25,000 for each cache |
+| PostgreSQL's sender | 37 to 41 | 25,000 at that cost, which falls as it batches |
 
-| of each write's 163 µs | µs |
+The first two rows shared a thread. So even logic that cost nothing would have only just reached the target.
+
+## What each change gave by itself
+
+| | Writes a second | The pool's thread, µs | PostgreSQL, µs |
+|---|---|---|---|
+| Direct | | | 189 to 216 |
+| 42bafc94 | 7,800 to 9,100 | 103 to 120 | 266 to 291 |
+| Less work in Java | 7,300 to 8,700 | 107 to 127 | 263 to 290 |
+| That, and [the commit's id](naming-a-commit.md) | 7,100 to 8,600 | 109 to 131 | 294 to 316 |
+| Both, and 1 ms between looks | 7,100 to 8,400 | 111 to 132 | 289 to 309 |
+| **Both, and the sockets on two other loops** | 14,100 to 14,600 | 63 to 65 | 298 to 306 |
+
+- **Less work in Java gained nothing that we could measure.** Two searches by pattern for rare words, and a pass over all
+  idle connections, took 11% of the thread's samples and now take about 4%. The runs differ by more than that. What is
+  left is flat: working out a text's consequences takes a tenth, reading the clock 6%, and nothing else over 4%. A
+  statement with literals costs about a sixth more than a prepared one, on busy cores.
+- **The commit's id costs PostgreSQL 25 to 31 µs.** We had guessed 10 to 15.
+- **Pacing the looks gained nothing.** We had guessed that looks, one after another, keep a backend busy. But a full
+  thread starts few of them, and each serves many writes. It may pay at a few thousand writes a second, which we did not
+  measure.
+- **An insert that draws from a sequence costs more,** since the next session on its connection has the last value read
+  and the sequences discarded. Those were two queries and are now one. On one thread that raised 4,900 to 5,800 inserts a
+  second to 5,600 to 6,800, and cut PostgreSQL's cost from 486 to 570 µs to 435 to 464.
+
+## The options for more threads
+
+| option | against it |
 |---|---|
-| The 50 backends that run the writes | 116 |
-| The WAL sender, which direct writes pay for too | 25 |
-| The seals, 140 a second | 15 |
-| The shared looks | 8 |
+| A whole gateway for each core | Each needs five connections of its own and takes its own looks, and a share of the budget gets too small for its reserves. Doubts would cross between them only as fast as between nodes. Not built. |
+| Sessions on many loops, and the pool under a lock | The queue, the catalog's graph, the tokens and the doubts all have one owner, and the simulator would not run the interleavings. Not built. |
+| **One thread for all decisions, and other loops for the sockets** | Chosen. It ends at about 16,000 a second. |
 
-The server's log showed a Bind and an Execute for each write, and nothing else. So pacing the seals and looks could gain a seventh
-at most. The rest is in backends that do the same work as direct ones, at nearly twice the cost. Our guess is that fifty of them, each asleep
-until its look is over, find the processor's caches cold. Lending fewer while PostgreSQL is busy is the next thing to try.
+A connection logs in on the pool's thread and then moves to a loop, which also does its TLS. Its handler only passes bytes
+and events back, in order, and stops reading while 128 KB wait. The simulator leaves its sockets where they are, and runs
+all the rest.
 
-Six more runs, once seals had become cheaper and more frequent, gave 1.45, 1.70, 1.72, 1.74, 1.79 and 2.36 times. A direct write alone cost from 67 to 117 µs in
-them, so the machines vary more than any change of ours. The looks had grown to a ninth of the whole, so we tried leaving 3 ms between any two that
-serve eight writes or more. That gave 1.79 and 2.07, which settled nothing. So we ran a pause of 4 ms (0833faca) against none on eleven machines, in both orders. With it the median was
-2.01 times (1.69 to 2.38), and without it 1.80 (1.55 to 2.28). The pause makes things no better, and it delays every write's reply. It was dropped.
+The promises do not rest on when a send happens. A write that the loop sends late is like one that lay in the network: it
+has no commit behind it, and its process is in doubt until it has gone. A reset goes through the same queue as the sends.
+What did need care was every call on a socket from the pool's thread, since the loop can now close it in between.
 
-## The same rate, and fewer connections
+Waking the loops takes 1% of the pool's thread, so we did not batch that.
 
-Those ratios compare different rates: the direct writes run flat out, at twice the pooled ones'. So we added a third measurement, of direct writes paced to the rate that the pooled ones had just reached,
-and read each process's time from the kernel's scheduler. These are µs a write, in the second round on each of two machines.
+## What is missed, and what is next
 
-| | writes a second | backends | WAL sender | seals | looks | all |
-|---|---|---|---|---|---|---|
-| Direct, flat out | 19,300; 35,100 | 88; 46 | 14; 9 | 1; 1 | | 102; 55 |
-| Through a pool of 50 | 11,300; 21,800 | 115; 52 | 27; 16 | 11; 5 | 7; 4 | 160; 77 |
-| **Direct, at that rate** | 11,200; 21,900 | 121; 64 | 36; 18 | 4; 1 | | 161; 83 |
-| Through a pool of 20 | 10,900; 16,900 | 84; 52 | 31; 22 | 24; 14 | 12; 8 | 151; 96 |
-| Through a pool of 8 | 7,500; 9,800 | 84; 59 | 44; 35 | 50; 37 | 26; 19 | 203; 149 |
-
-Over twelve such rounds with the default pool, a pooled write cost 0.86 to 1.17 times a direct one at the same rate. A server that is flat out simply does each write more cheaply. A profile
-showed the same functions in both, with hash lookups and allocations taking two to three times as long for each write, and as many context switches, 1.2 a write. We take that for cold caches.
-The sender, too, sends more at once when it is behind.
-
-So what the pool loses is peak rate, about half on two cores. A connection idles while its look runs, and the pool's thread is two thirds busy at 10,000 to 15,000 writes a second, with nothing
-in its profile above the kernel's sends. Lending fewer connections does warm the backends, but it makes the batches smaller, and the seals and looks then cost more than was saved. Having the stream's reader
-pause from 3,000 commits a second, and not from 15,000, saved about 3 µs, and would delay every seal. Neither was kept. Against direct writes flat out, the target of 1.3 is still missed.
-
-Lending the connection that was used last, and not the one idle longest, was tried at 3,000 writes a second. Backends took 137 to 156 µs a write with it and 140 to 168 without, so it was dropped. At that rate nearly every write has its own
-look, and every few their own seal. With overlapping heartbeats those cost 55 and 110 µs a write, and the whole was 1.1 to 1.6 times a direct write at the same rate. All these figures count a heartbeat as a write, which flatters the
-pool by a few percent when it is busy, and by about 15% at 3,000 a second.
-
-## Every microsecond, once more
-
-With overlapping heartbeats, we read each process's time again, on one machine whose direct writes ranged from 78 to 170 µs over the hour. Each row is the middle of three rounds. The self-check and all other processes came to under 1 µs.
-
-| µs a write | writes a second | backends | WAL sender | heartbeats | looks | all | against direct |
-|---|---|---|---|---|---|---|---|
-| Direct | 16,300 | 104 | 16 | 1 | | 124 | |
-| Through the pool | 8,500 | 147 | 32 | 32 | 11 | 213 | 1.72 |
-| Direct, later | 23,600 | 67 | 15 | 1 | | 85 | |
-| **No seal for each write of a login that reads nothing** | 11,500 | 107 | 30 | 8 | 8 | 153 | 1.79 |
-| That, with a pool of 24 | 4,400 | 142 | 43 | 25 | 21 | 230 | 1.72 |
-| That, with a pool of 12 | 4,700 | 107 | 42 | 20 | 25 | 207 | 2.26 |
-| That, with the stream's reader pausing from 3,000 commits a second | 6,500 | 179 | 32 | 22 | 16 | 233 | 1.56 |
-
-| at 3,000 writes a second | backends | WAL sender | heartbeats | looks | all | against direct |
-|---|---|---|---|---|---|---|
-| Direct | 191 to 209 | 76 to 83 | 16 | | 313 to 336 | |
-| Through the pool | 197 | 87 | 136 | 80 | 481 | 1.43 |
-| **No seal for each write of a login that reads nothing** | 167 | 78 | 35 | 80 | 365 | 1.17, 1.17 and 1.11 |
-
-So heartbeats had doubled, to 500 a second. They are for reads that wait for a write, so a login for which its node has answered no read in the last second now shares one every 10 ms. That covers a batch job, and the writers at home in our
-benchmarks. An application that also reads gains nothing by it. Its first read after such a spell may wait 10 ms longer.
-
-A heartbeat's statements took about 300 µs when run again and again: 135 for the small catalogs, 70 for the locks, and the rest in pieces. Two catalogs of text search, which have a wire, could go for 40 µs. But the wire trips only just after a change is visible, so they stay.
-
-Flat out, none of this shows in the ratio. With no heartbeat and no look at all it would still be about 1.6, because the same backends and sender do the same work at half the rate, and `perf` again showed the same functions in the same shares. The pause
-in the stream's reader was one run, on a slow spell of the machine that hurt direct writes more; it would delay every seal, and was not kept.
-
-Five later runs of 400 pooled connections against 32 direct ones gave 1.73, 1.57, 1.58, 1.88 and 1.57 times.
-
-What could reach 1.3 is to send many sessions' writes down one connection in one round trip, as [convoys](convoys.md) do for reads. But a write that waits for a lock would hold up strangers' writes, each would wait for its own sync, and
-a trigger made a moment before could leave its state to the next session. We did not build it.
-
-## `COPY` with a message for each row
-
-Each message became a segment of the tunnel, and 20,000 rows took 16 s. Joining rows in the router would have
-helped only with those that had arrived together. A pipe now joins whatever follows 16 writes without an
-answer, for up to 2 ms, which leaves a conversation alone and also serves long pipelines. The same rows then
-took about half a second at 80 ms, on a busy machine.
+- **PostgreSQL pays about 1.5 times a direct write, and not 1.3.** Without the commit's id it is 1.35 to 1.4. The rest is
+  the second round trip, the looks and 100 backends in the place of 32, which we did not tell apart. Asking for the id only
+  for roles that read at their site would spare a pure writer that part.
+- **An insert with a sequence costs over twice a direct one.** Most of the excess is the `DO` block that reads the last
+  value, since only an error says that there is none.
+- **The next bottleneck is the pool's thread again.** The largest step would be to keep what is known of a prepared
+  statement, its verb, consequences and shared name, where today each write works them out from its text.
