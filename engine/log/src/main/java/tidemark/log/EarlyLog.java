@@ -60,8 +60,8 @@ public final class EarlyLog {
   private void takeInWhatFollows() {
     while (!waiting.isEmpty() && waiting.firstKey() <= Math.max(sealedTs, closedTs())) {
       EarlyFrame next = waiting.pollFirstEntry().getValue();
-      if (next.frame().closedTs() > closedTs()) {
-        takeIn(next.frame().after(closedTs()), next.catalogVersion());
+      if (next.frame().afterTs() >= closedTs()) {
+        takeIn(next.frame(), next.catalogVersion());
       }
     }
   }

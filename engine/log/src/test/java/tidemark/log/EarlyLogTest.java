@@ -94,11 +94,12 @@ class EarlyLogTest {
   }
 
   @Test
-  void aFrameThatRepeatsPartOfAnotherAddsOnlyTheRest() {
-    EarlyFrame first = frame(CATALOG, 100, 110, 1);
-    log.add(first);
-    log.add(EarlyFrame.join(List.of(first, frame(CATALOG, 110, 120, 2))));
-    log.add(first);
+  void aFrameThatComesAgainChangesNothing() {
+    EarlyFrame both =
+        EarlyFrame.join(List.of(frame(CATALOG, 100, 110, 1), frame(CATALOG, 110, 120, 2)));
+    log.add(both);
+    log.add(both);
+    log.add(frame(CATALOG, 100, 110, 1));
     assertEquals(120, log.closedTs());
     assertTrue(passes(9, 100, 120));
     assertFalse(passes(2, 100, 120));

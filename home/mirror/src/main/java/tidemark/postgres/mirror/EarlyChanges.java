@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.core.Rows;
@@ -57,6 +56,14 @@ final class EarlyChanges implements StreamWatcher {
 
   private record Forms(long catalogVersion, long walOffset, Map<Long, Form> byLeaf) {}
 
+  /**
+   * What a seal has found.
+   *
+   * @param unstreamed the tables that are served though the stream omits some of their partitions,
+   *     as it does a new one. Each seal asks PostgreSQL whether those are still empty.
+   */
+  private record Sealed(long position, List<Table> unstreamed) {}
+
   private final Intake intake;
   private final EarlyFrame.Outlet outlet;
 
@@ -65,6 +72,13 @@ final class EarlyChanges implements StreamWatcher {
 
   /** Null until this stream's first seal, which proves its offset. */
   private volatile @Nullable Forms forms;
+
+  private volatile Sealed sealed = new Sealed(0, List.of());
+
+  /**
+   * Nothing is told until a seal has come this far, and so has seen the last change of the catalog.
+   */
+  private long redefinedPosition;
 
   private final UnsealedRows unsealed = new UnsealedRows();
   private @Nullable Forms used;
@@ -81,7 +95,7 @@ final class EarlyChanges implements StreamWatcher {
   }
 
   /** The sealer calls it just after each seal. */
-  void onSealed(long walOffset, LongFunction<@Nullable MirroredTable> tables) {
+  void onSealed(long walOffset, Tables tables) {
     Catalog catalog = intake.catalog();
     Forms current = forms;
     if (current == null
@@ -94,9 +108,15 @@ final class EarlyChanges implements StreamWatcher {
     }
     for (long leaf : List.copyOf(undescribed)) {
       undescribed.remove(leaf);
-      current.byLeaf.put(leaf, formOf(tables.apply(leaf), catalog));
+      current.byLeaf.put(leaf, formOf(tables.ofLeaf(leaf), catalog));
     }
     forms = current;
+    List<Table> unstreamed =
+        tables.partlyUnpublished().stream()
+            .map(table -> catalog.tableOfIndex(table.table().primaryKey().id()))
+            .filter(Objects::nonNull)
+            .toList();
+    sealed = new Sealed(intake.closedTs() - walOffset, unstreamed);
   }
 
   private static Form formOf(@Nullable MirroredTable mirrored, Catalog catalog) {
@@ -118,8 +138,9 @@ final class EarlyChanges implements StreamWatcher {
 
   @Override
   public void onCommit(StreamedCommit commit) {
-    Forms current = forms;
-    if (current == null || position == 0 || commit.followsCatalogChange() || !outlet.isWanted()) {
+    redefinedPosition = commit.followsCatalogChange() ? commit.endPosition() : redefinedPosition;
+    Forms current = usableForms();
+    if (current == null) {
       skipTo(commit.endPosition());
       return;
     }
@@ -139,12 +160,18 @@ final class EarlyChanges implements StreamWatcher {
 
   @Override
   public void onReached(long reached) {
-    Forms current = forms;
-
-    if (position != 0 && reached > position && current != null && outlet.isWanted()) {
+    Forms current = usableForms();
+    if (current != null && reached > position) {
       turnTo(current);
       send(reached, List.of(), List.of(), current);
     }
+  }
+
+  /** Null if nothing is to be told now. */
+  private @Nullable Forms usableForms() {
+    return position != 0 && sealed.position >= redefinedPosition && outlet.isWanted()
+        ? forms
+        : null;
   }
 
   @SuppressWarnings("ReferenceEquality") // They are replaced only when they differ.
@@ -167,8 +194,11 @@ final class EarlyChanges implements StreamWatcher {
     position = end;
     // The token for a position lies one beyond it.
     closedTs = end + current.walOffset + 1;
+    List<LogRecord> all = new ArrayList<>();
+    sealed.unstreamed.forEach(table -> all.add(changeOfAll(table, afterTs + 1)));
+    all.addAll(records);
     outlet.accept(
-        new EarlyFrame(current.catalogVersion, Frame.of(afterTs, closedTs, records), commits));
+        new EarlyFrame(current.catalogVersion, Frame.of(afterTs, closedTs, all), commits));
   }
 
   /** Null if it changed a table that has yet to be described, or the catalog has just changed. */

@@ -165,7 +165,7 @@ final class StoreTarget implements Target {
     }
     tables.onSealed();
     walOffset = place.walOffset();
-    early.onSealed(walOffset, tables::ofLeaf);
+    early.onSealed(walOffset, tables);
     gatheredBytes = 0;
     forgoneSeals = 0;
     counters.seals().increment();

@@ -246,6 +246,11 @@ final class Tables {
     return byLeaf.get(leaf);
   }
 
+  /** Only just after a seal. */
+  List<MirroredTable> partlyUnpublished() {
+    return restless.stream().filter(MirroredTable::hasUnpublishedHeap).toList();
+  }
+
   ServerCatalog server() {
     return server;
   }

@@ -10,6 +10,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
 import tidemark.log.EarlyFrame;
@@ -128,6 +130,7 @@ class EarlyFramesTest extends MirrorTest {
     assertEquals("8 to 9", told("UPDATE t SET queue = 9 WHERE id = 2"));
   }
 
+<<<<<<< HEAD
   @Test
   void aLargeTransactionLeavesNoGapThoughItIsTheFirstToWriteItsTable() throws Exception {
     sealing.countDown();
@@ -147,10 +150,18 @@ class EarlyFramesTest extends MirrorTest {
   @Test
   void noFrameReachesOverAChangeOfTheCatalogThatWritesNoRow() throws Exception {
     app.run("BEGIN", "GRANT SELECT ON t TO PUBLIC");
+=======
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT", "UPDATE t SET queue = 5 WHERE id = 1"})
+  void noFrameReachesOverAChangeOfTheCatalog(String write) throws Exception {
+    app.run("BEGIN", "GRANT SELECT ON t TO PUBLIC", write);
+>>>>>>> 2b0b1e6a (Let no read pass a write to a partition that the stream still omits)
     long before = app.position() + home.intake.catalog().origin().walOffset();
     app.run("COMMIT");
     long after = app.position() + home.intake.catalog().origin().walOffset();
-    told("UPDATE t SET queue = 5 WHERE id = 1");
+    app.run("UPDATE t SET queue = 6 WHERE id = 2");
+    sealing.countDown();
+    Wait.until("a later frame", () -> frames.getLast().frame().afterTs() > after);
     long reached = before;
     for (EarlyFrame each : frames) {
       if (each.frame().afterTs() <= reached + 1) {
