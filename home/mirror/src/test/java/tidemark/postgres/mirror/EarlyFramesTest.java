@@ -130,7 +130,6 @@ class EarlyFramesTest extends MirrorTest {
     assertEquals("8 to 9", told("UPDATE t SET queue = 9 WHERE id = 2"));
   }
 
-<<<<<<< HEAD
   @Test
   void aLargeTransactionLeavesNoGapThoughItIsTheFirstToWriteItsTable() throws Exception {
     sealing.countDown();
@@ -141,21 +140,10 @@ class EarlyFramesTest extends MirrorTest {
     assertEquals(WHOLE_TABLE, told("SELECT 1"));
   }
 
-  @Test
-  void aCommitThatChangesTheCatalogLeavesAGap() throws Exception {
-    assertEquals(GAP, told("GRANT SELECT ON t TO PUBLIC; UPDATE t SET queue = 5 WHERE id = 1"));
-    assertEquals(WHOLE_TABLE, told("UPDATE t SET queue = 6 WHERE id = 1"));
-  }
-
-  @Test
-  void noFrameReachesOverAChangeOfTheCatalogThatWritesNoRow() throws Exception {
-    app.run("BEGIN", "GRANT SELECT ON t TO PUBLIC");
-=======
   @ParameterizedTest
   @ValueSource(strings = {"SELECT", "UPDATE t SET queue = 5 WHERE id = 1"})
   void noFrameReachesOverAChangeOfTheCatalog(String write) throws Exception {
     app.run("BEGIN", "GRANT SELECT ON t TO PUBLIC", write);
->>>>>>> 2b0b1e6a (Let no read pass a write to a partition that the stream still omits)
     long before = app.position() + home.intake.catalog().origin().walOffset();
     app.run("COMMIT");
     long after = app.position() + home.intake.catalog().origin().walOffset();
