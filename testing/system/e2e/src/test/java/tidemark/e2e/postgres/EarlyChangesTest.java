@@ -1,6 +1,5 @@
 package tidemark.e2e.postgres;
 
-import java.sql.Statement;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -8,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.sql.Statement;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -149,9 +149,8 @@ class EarlyChangesTest {
   void noReadPassesAChangeOfTheCatalog() throws Exception {
     fronted.awaitCached(CALM);
     try (Session far = fronted.far();
-        Gate gate = fronted.gate().holdSeals()) {
+        Gate _ = fronted.gate().holdSeals()) {
       far.write("REVOKE SELECT ON calm FROM app; UPDATE job SET state = 'done' WHERE id = 1");
-      gate.seal();
       assertEquals("42501", assertThrows(SQLException.class, () -> far.read(CALM)).getSQLState());
     } finally {
       fronted.direct("GRANT SELECT ON calm TO app");
@@ -161,16 +160,16 @@ class EarlyChangesTest {
   @Test
   void noReadPassesAWriteToAPartitionThatTheStreamStillOmits() throws Exception {
     String read = "SELECT count(*) FROM visit WHERE day = 3";
-    try (Session admin = fronted.admin(); Statement maker = admin.jdbc().createStatement();
+    try (Session admin = fronted.admin();
+        Statement maker = admin.jdbc().createStatement();
         Session far = fronted.far()) {
       // Its lock keeps home from publishing the partition.
       maker.execute(
           "SET ROLE app; CREATE TABLE visit_3 PARTITION OF visit FOR VALUES IN (3); COMMIT; BEGIN; LOCK visit_3 IN SHARE UPDATE EXCLUSIVE MODE");
       fronted.cluster().awaitLog("eu", fronted.position());
       far.write("UPDATE calm SET n = 1");
-      try (Gate gate = fronted.gate().holdSeals()) {
+      try (Gate _ = fronted.gate().holdSeals()) {
         far.write("INSERT INTO visit VALUES (3, 4, 0)");
-        gate.seal();
         assertEquals("1", far.read(read));
       }
       maker.execute("COMMIT; DROP TABLE visit_3");
