@@ -71,6 +71,23 @@ The lesson is to see a new wait fail before trusting it. This one had been rewri
 
 A race of one in a thousand does not show in a few runs, so we widened its window with a patch that was never committed. Home put off each probe by 120 ms, so that a read stayed open about four times as long. Each cache put off each piece of the log by 40 ms. And the raw client printed every `40001` and `53000` with the line of the test that got it, which shows those that a test swallows.
 
+| Commit | Patch | Tests | Result |
+|---|---|---|---|
+| dc6bb3fe | Yes | 1,463 of those in front of PostgreSQL | One failed. `ForwardingTest` needs a log that is under 30 ms late at least now and then, so that was the patch's doing. |
+| d745617c | No | The 25 classes that start first | None failed. We stopped the run when the early changes came. |
+| 7e1b8b67, with the early changes | Yes | 1,272, without most of those of stale saves | Three failed, of which two were the product's. |
+| 23088491 | Yes | The drivers' 54, and two of those three classes | The audit failed again. |
+
+These ran seven classes at once on seven cores, and the last run four. With the gate mended, the first showed no swallowed refusal that its test did not mean to get. All three failures came with the early changes, and each class passed when run without the patch.
+
+- **`ClockTest`** read in the site, wrote the row directly, and then wrote it through the site. It now closes its reads.
+- **A transaction that had written sent its reads by another index home.** Only the written row shows that such a read is clear of it, and the cache trusts that row once the seal has come. The read used to wait for that seal. Now it passed early, found the row unknown, and gave up. `OwnWritesTest` tries until a read stays in the site, so it passed whenever a seal won once. With the patch it took 1.1 s before the early changes, 19 s and over 60 s with them, and 0.7 s once such a read waited for the seal again.
+- **An audit could not count a difference** unless the site's log had reached the label of home's answer, which had become the end of the newest seal. It now waits for the log.
+
+So a wait that plays its scenario again hides a product that has come to fail nearly always. Neither fix has a test that forces its race, so the patch is the evidence for both.
+
+A failed assertion in a class that shares a cluster now ends with the last errors that its raw clients got. We did not make those clients throw, since hundreds of tests compare errors as values.
+
 ## Waiting
 
 `Eventually` swallowed every exception, so a wrong `40001` inside a wait was tried again until it went away. We logged what it swallowed through about 70 classes: only refused connections, `53000` and `57P03`. It now outwaits those kinds and fails at once on any other. Reading the conditions showed seven more waits that expect another error, and these name it.
