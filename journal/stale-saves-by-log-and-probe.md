@@ -113,8 +113,8 @@ PostgreSQL name the rows of a pool's write too, and the site's grammar will drop
   free. The test now reads in the site first.
 - A migration made straight in PostgreSQL just after a read counted as missed in 29 of 80 tries. The tests' `closeReads`
   asked a strong read, which goes home and gets the cache no proof. It now waits for a proof, yet 32 of 80 still counted.
-  The read was judged up to a position after the migration, and we do not know why. With a write's position and a seal
-  in between, none of 80 did. This errs towards a needless refusal.
+  With a write's position and a seal in between, none of 80 did. We later found that
+  [the wait had waited for nothing](a-suite-that-fails-for-a-reason.md#a-wait-that-waited-for-nothing).
 - `NOWAIT` and `SKIP LOCKED` are cut off a locking read by a pattern, so that it can free a row. They belong in the grammar.
 - A lone `SET updated_at = now()` is checked like any other write, since it looks just like a claim. Rails's `touch`
   on a busy row that the connection has just read stale is therefore refused.
