@@ -139,7 +139,11 @@ class FrameworksTest {
     try (PgBouncer bouncer = PgBouncer.start(dir, fronted.port(Fronted.FAR));
         Session other = new Session(bouncer.source().getConnection());
         Session writer = fronted.far()) {
-      long written = writer.write("UPDATE item SET name = 'shared' WHERE id = 1");
+      // It may have done anything, so the role's reads need all of its token, and not just its
+      // commit.
+      long written =
+          writer.write(
+              "DO $$BEGIN EXECUTE format('UPDATE %I SET name = %L WHERE id = 1', 'item', 'shared'); END$$");
       try (UserToken user = UserToken.open(null);
           Session session = new Session(new TokenDataSource(bouncer.source()).getConnection())) {
         for (int i = 0; i < PgBouncer.SERVERS; i++) {

@@ -19,6 +19,7 @@ import tidemark.client.TokenDataSource;
 import tidemark.client.UserToken;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
+import tidemark.sql.catalog.Origin;
 import tidemark.testkit.Postgres;
 
 /** Connections that carry no token read each other's writes. */
@@ -117,15 +118,18 @@ class SharedWritesTest {
   }
 
   @Test
-  void aReadOfOtherRowsWaitsForTheLogAndStaysInTheSite() throws Exception {
+  void aReadOfOtherRowsIsLabelledBeyondTheWriteAndStaysInTheSite() throws Exception {
     try (Session writer = fronted.far();
         Session reader = fronted.far()) {
       Eventually.expect(
           "the site's own answer",
           () -> {
-            long written = writer.write("UPDATE stock SET count = count + 1 WHERE id = 1");
+            String position =
+                writer.read(
+                    "UPDATE stock SET count = count + 1 WHERE id = 1 RETURNING pg_current_wal_insert_lsn() - '0/0'");
+            long offset = writer.token() - writer.token() % Origin.LEAP;
             assertEquals("0", reader.read("SELECT count FROM stock WHERE id = 2"));
-            assertTrue(reader.token() >= written);
+            assertTrue(reader.token() > offset + Long.parseLong(position) + 1);
             return reader.source().equals("node");
           });
     }

@@ -1,0 +1,89 @@
+# Early changes: no read waits for a write that does not touch it
+
+## The problem
+
+A role's reads on a cache reflect all that home has told that role there. The reply to a write came 4 to 7 ms before the
+seal that has it, so [every read waited](no-read-passes-a-write.md). At 1,000 writes a second the wait never lifted: the
+median read took 5 ms and the p99 15, though only about one read in a thousand was touched by what it waited for. A seal
+cannot come with the reply, since it needs a second sync of the WAL. The stream can.
+
+## The design
+
+- The leader makes a frame of each commit as the stream delivers it (`EarlyChanges`). It has the changed columns and the
+  old and new key in every index, under the commit's own position. The stream's keepalives move it on between commits.
+- The stream has no old values. They come from the store, under an overlay of what no seal has taken yet
+  (`UnsealedRows`). This runs on the stream's own thread. On another thread the store could be *ahead* of it, and the old
+  row would be the new one.
+- Whatever is large, keyless or unreadable counts as a change of its whole table. After that the overlay knows only the
+  rows written since, until the store has caught up. It must keep learning those, or under steady writes it never recovers.
+- A cache keeps the frames in a second `RecentChanges`, so a result is checked by the same code as against the log. A read
+  runs at the last seal, and stands at its token if the frames are whole up to there and none meets it.
+- Nothing fetches a lost frame. The next seal closes the gap, and is there sooner than any repair.
+- Home makes frames only while some site has been given a token in the last 10 s. A site that never writes pays nothing,
+  and the first write after a quiet spell waits for the seal as before.
+- The reply [names its transaction](naming-a-commit.md), so the role's floor is the commit's own position.
+
+**The catalog.** We first designed a proof in the gateway's look: "unchanged since this position". It had a hole at equal
+positions, which took three special cases to close, and it could not serve a carried token. Then
+[the stream turned out to name every commit that changes the catalog](catalog-in-the-stream.md), and none of it was
+built. Such a commit leaves a gap.
+
+**Labels.** An early answer is right at exactly its token. A sealed answer had been labelled with any timestamp inside its
+seal, so a session could have seen the whole seal on one cache, and be carried to the middle of it by another. Sealed
+answers now get the end of their frame. We did not simply give them the newest frame's end, since a session's token would
+then never allow a result that is being refilled. Every label is now exact, except inside a `REPEATABLE READ` transaction,
+whose session gets the seal as the transaction ends. So `tidemark check` demands exactly the commits up to the label, and
+its search for a fitting seal is deleted. That test of the judge was replaced by a stricter one.
+
+Two tests demanded that another connection's token be at least the writer's token. It now need only cover the commit.
+One writes through a `DO`, whose whole token still counts. The other compares with a position taken inside the write.
+
+## What each part gains
+
+These are single runs of 20 s of [the main job](../docs/performance.md#a-site-that-writes), on an otherwise idle machine.
+Its host took 1 to 39 s of processor time from them, and the p99 follows that. The switches are in the history of this
+entry's commits. All rows have the faster seal.
+
+| Variant | Median, ms | p99, ms | Taken by the host, s |
+|---|---|---|---|
+| No early changes | 3.86 | 30 (one stall) | 9 |
+| Early changes, with the look's token as the floor | 0.47 | 7.2 | 7 |
+| With the commit's own position | 0.28, 0.29 | 4.5, 4.7 | 1, 3 |
+| Also with whole rows in the frames | 0.30, 0.32 | 5.3, 34 (one stall) | 2, 39 |
+| Waiting on the session's loop, and only for the commit | 0.31, 0.31, 0.29 | 4.2, 5.2, 4.6 | 26, 9, 2 |
+| Also giving the writer's session the commit's position | 0.28 | 4.1 | 1 |
+| Heartbeats at least 5 ms apart | 0.29 | 5.4 | 13 |
+| Both of the last two | 0.28 | 4.1 | 1 |
+| Those, and no least interval between frames | 0.29 | 4.6 | 1 |
+
+About 22,000 reads a second pass early, and 60 to 70 are touched. Whole rows let a filter excuse a change, but spared only
+a tenth of those, so the frames carry keys alone. Waiting on the loop cut the waiting reads from 5,000 to 3,000 a second
+(the first count was on a noisier host), and took 1,100 a second off the cache's one thread.
+
+## Wrong guesses
+
+- **That the touched reads would be the p99.** They are 0.2%. So we did not build answers from the early rows. The read
+  of one's own write still waits for the seal, at a p99 of 8 to 10 ms against a goal of 3.
+- **That the writer's own session was the p99,** since its token is the look's and one read in 40 follows a write on its
+  connection. It is only 370 of the 3,000 waits. It is also unsound to lower that token: an open `REPEATABLE READ`
+  transaction would take a commit that was in the WAL, but not yet visible, for one that it has.
+- **That heartbeats kept the disk busy enough to matter.** A third as many saved PostgreSQL 0.2 cores, and doubled the
+  median read of an own write.
+
+## What the p99 is now
+
+One write in six is confirmed before its frame has come. The frame is then late by under 0.25 ms in 28% of cases, up to
+1 ms in 36%, up to 2 in 19%, and longer in 16%. All the role's reads wait meanwhile, which is 2,500 of the 3,000 waits a
+second. We have not traced one such frame. The suspects are the lost packets, whose spares follow 0.5 to 2 ms later, and
+the seven or eight threads that must wake on its way. On this virtual machine one wake-up in a hundred takes over 1 ms, as
+the generator's own lateness shows.
+
+## The simulator
+
+It runs the shipped code on both sides. Its first 300 seeds found an error of ours by one: a change bore the *token* of
+its commit, which is one beyond the commit's end, while a seal under load can end exactly at a commit. A session with
+that seal's label then passed the very commit on another cache (seed 170 at the time).
+
+Of four planted bugs, 300 seeds caught three: no look at the changes (every seed), a label inside a seal (1 seed), and no
+gap at a migration (1 seed). They did not catch a lost frame that is ignored. `EarlyLogTest` has that case.
+A tester found [one more bug](bug-early-pass-of-unpublished-partition.md) on real processes.
