@@ -74,6 +74,15 @@ write was passed on, which two Syncs in one packet could arrange.
 | `SecondHomeTest` | A read that PostgreSQL answered was remembered only if a mark of its query existed already. It now is for an unresolved read too. |
 | `ProbesTest` | A `DROP TABLE` that is rolled back leaves its `xmax` on the publication's row. Home took the table for unpublished and compared it, so the log really had a gap. The catalog's reader was mended. |
 
+`GeneratedSavesTest` then failed once, with four classes on four cores. A commit that the same cache had sent after a read
+seems to have counted as missed. By reading, a proof and the log can overtake that write's position, which comes on another
+connection and another loop. A mark is now held against the positions again when a write may hit it. We could not force that
+order, and a trace of 40 further programs never showed it, so this is unproved.
+
+The simulator's upsert that was "refused as an insert" was rightly refused, at least in seed 219, which gave the same
+message as 76 had. A home that had lost its disk gave the site an empty catalog, so the detail withheld the row's key, and the
+judge took a detail without a key for an insert's. It now asks whether the write changed a stale row.
+
 ## What is left, and what failed
 
 - **A detached partition.** A mark would have to name the partition that held its row, and the log has only roots. Home
@@ -85,4 +94,6 @@ write was passed on, which two Syncs in one packet could arrange.
   it. The manual now says that a copy is not stale.
 - **A trigger's values** void an insert's text whenever the transaction has any trigger, rule or cascade. That costs such an
   insert a second trip just after a read of its table.
+- **`53000` while a cold cache's log is behind.** Making such a cache's reads fresh would end it, and would send them all home
+  when it can least afford that. We did not try it.
 - The check grew by about 800 lines. Nothing here found a mechanism that could go.

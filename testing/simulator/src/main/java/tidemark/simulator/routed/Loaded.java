@@ -122,9 +122,15 @@ final class Loaded {
         .anyMatch(
             load ->
                 key == null
-                    ? barsInsert(load, edits)
+                    ? barsInsert(load, edits) || withholdsKey(load, edits)
                     : names.stream()
                         .anyMatch(name -> isStaleFor(load, name, Integer.parseInt(key), edits)));
+  }
+
+  /** After a fault a site may have an empty catalog, and cannot tell that the role may see keys. */
+  private boolean withholdsKey(Load load, List<Edit> edits) {
+    return context.explains("72000")
+        && edits.stream().anyMatch(edit -> isStaleFor(load, edit.table(), edit.key(), edits));
   }
 
   private static Stream<Load> answeredSince(List<Load> all, long nowNanos, long spanNanos) {
@@ -138,7 +144,7 @@ final class Loaded {
         && versionsSince(load, table, key).distinct().count() > 1;
   }
 
-  /** PostgreSQL cannot say who has deleted a row, which is among the known issues. */
+  /** A deletion during a write's second trip passes for its own, which is a known issue. */
   private boolean seemsDeleted(Load load, String table, int key) {
     return versionsSince(load, table, key)
         .dropWhile(row -> row.rows().isEmpty())

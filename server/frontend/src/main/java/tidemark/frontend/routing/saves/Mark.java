@@ -71,13 +71,15 @@ record Mark(Target table, Subject subject, Missed missed, Read read, boolean end
    *
    * @param commitTs a read through this has them
    * @param token that of the commit; 0 if it cannot be named
+   * @param firstToken that of the first; likewise
    * @param columns those of the read's that have changed
    * @param exists whether they left the row in its table
    * @param isUpdate whether it was there before them too
    */
-  record Missed(long commitTs, long token, long columns, boolean exists, boolean isUpdate) {
+  record Missed(
+      long commitTs, long token, long firstToken, long columns, boolean exists, boolean isUpdate) {
     static Missed anythingThrough(long ts) {
-      return new Missed(ts, 0, Rows.ALL_COLUMNS, true, false);
+      return new Missed(ts, 0, 0, Rows.ALL_COLUMNS, true, false);
     }
   }
 
@@ -87,7 +89,13 @@ record Mark(Target table, Subject subject, Missed missed, Read read, boolean end
    * @param chosenBy the columns by which it chose or sorted its rows
    * @param shown those that its answer may have been made of
    */
-  record Read(Object question, long chosenBy, long shown, long answeredNanos, long transaction) {}
+  record Read(
+      Object question,
+      long chosenBy,
+      long shown,
+      long cameNanos,
+      long answeredNanos,
+      long transaction) {}
 
   /** This mark, standing for an earlier one of the same rows too. */
   Mark after(Mark earlier) {
@@ -97,6 +105,7 @@ record Mark(Target table, Subject subject, Missed missed, Read read, boolean end
         new Missed(
             Math.max(missed.commitTs, earlier.missed.commitTs),
             Math.max(missed.token, earlier.missed.token),
+            Math.min(missed.firstToken, earlier.missed.firstToken),
             missed.columns | earlier.missed.columns,
             missed.exists,
             missed.isUpdate),
@@ -104,6 +113,7 @@ record Mark(Target table, Subject subject, Missed missed, Read read, boolean end
             read.question,
             read.chosenBy | earlier.read.chosenBy,
             read.shown | earlier.read.shown,
+            read.cameNanos - earlier.read.cameNanos > 0 ? read.cameNanos : earlier.read.cameNanos,
             read.answeredNanos,
             Math.max(read.transaction, earlier.read.transaction)),
         endsWithRepeat);
@@ -115,7 +125,13 @@ record Mark(Target table, Subject subject, Missed missed, Read read, boolean end
         table,
         new Unnamed(table.id(), null),
         Missed.anythingThrough(throughTs),
-        new Read(Unnamed.class, read.chosenBy, read.shown, read.answeredNanos, read.transaction),
+        new Read(
+            Unnamed.class,
+            read.chosenBy,
+            read.shown,
+            read.cameNanos,
+            read.answeredNanos,
+            read.transaction),
         false);
   }
 
@@ -129,7 +145,13 @@ record Mark(Target table, Subject subject, Missed missed, Read read, boolean end
     return new Mark(
         table,
         subject,
-        new Missed(missed.commitTs, missed.token, columns, missed.exists, missed.isUpdate),
+        new Missed(
+            missed.commitTs,
+            missed.token,
+            missed.firstToken,
+            columns,
+            missed.exists,
+            missed.isUpdate),
         read,
         endsWithRepeat);
   }
@@ -138,7 +160,13 @@ record Mark(Target table, Subject subject, Missed missed, Read read, boolean end
     return new Mark(
         table,
         subject,
-        new Missed(missed.commitTs, missed.token, missed.columns, exists, missed.isUpdate),
+        new Missed(
+            missed.commitTs,
+            missed.token,
+            missed.firstToken,
+            missed.columns,
+            exists,
+            missed.isUpdate),
         read,
         endsWithRepeat);
   }

@@ -35,6 +35,7 @@ final class Misses {
     long firstCommitTs = Long.MAX_VALUE;
     long commitTs;
     long token;
+    long firstToken = Long.MAX_VALUE;
     long columns;
     boolean existed;
     boolean exists;
@@ -69,6 +70,7 @@ final class Misses {
         commitTs = change.commitTs();
         token = change.firstTs();
       }
+      firstToken = Math.min(firstToken, change.firstTs());
       columns |= change.changedColumns() & filters.columns(scan);
       keptRow = keptBefore ? change.knownBefore() : change.knownAfter();
     }
@@ -191,6 +193,7 @@ final class Misses {
                         question,
                         criteria.columnsIn(table),
                         criteria.mayShowIn(table),
+                        read.cameNanos(),
                         read.answeredNanos(),
                         read.transaction()));
     Set<Mark.Row> left = new HashSet<>();
@@ -233,7 +236,13 @@ final class Misses {
   private void mark(Mark.Row row, History history, Mark.Read origin, boolean endsWithRepeat) {
     boolean isUpdate = history.existed && history.exists;
     Mark.Missed missed =
-        new Mark.Missed(history.commitTs, history.token, history.columns, history.exists, isUpdate);
+        new Mark.Missed(
+            history.commitTs,
+            history.token,
+            history.firstToken,
+            history.columns,
+            history.exists,
+            isUpdate);
     Mark mark = new Mark(history.table, row, missed, origin, endsWithRepeat);
     marks.add(mark);
     if (history.isReadByKey && isUpdate) {

@@ -259,6 +259,7 @@ public final class SessionWrites {
     long cameNanos = cameNanosOf(sent);
     List<Mark> stale =
         marks.stream()
+            .filter(shared::wasMissed)
             .map(reads::upToDate)
             .filter(mark -> reads.isStaleAt(mark, cameNanos))
             .toList();
@@ -272,6 +273,7 @@ public final class SessionWrites {
         // Among all of a table's rows, some may always have been hidden from this session.
         others
             .marksAgainst(sent.id, update, cameNanos)
+            .filter(shared::wasMissed)
             .map(reads::upToDate)
             .map(it -> new Cause(it, true, update.key() != null && Cause.mayHide(it, sent.writes)))
             .forEach(found::add);

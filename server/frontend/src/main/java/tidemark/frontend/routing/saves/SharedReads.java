@@ -241,6 +241,14 @@ public final class SharedReads {
     return first == null ? Long.MAX_VALUE : first.getValue();
   }
 
+  /**
+   * False if a position has shown that all the mark's commits came after its read. The log and a
+   * proof can overtake the position that the first of them sent ahead.
+   */
+  boolean wasMissed(Mark mark) {
+    return mark.missed().firstToken() <= positionAfter(mark.read().cameNanos());
+  }
+
   /** The log cannot place a migration within its seal, so the cache has to know its own. */
   void onMigration(long nowNanos) {
     migratedNanos = nowNanos;
