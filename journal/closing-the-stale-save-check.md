@@ -32,8 +32,9 @@ write that comes while the table is out of the site's catalog.
 ## Three lost saves that nobody had listed
 
 - **A seal after the write's position.** A read is judged up to the position of the cache's next write, which lies between
-  two seals. Rows have their own positions, but a migration or a bulk change bore its seal's, which is later. We found this
-  by reading. Both now count from the seal before.
+  two seals. Rows have their own positions, but a migration or a bulk change bore its seal's, which is later. Both now count
+  from the seal before. We found this by reading, and could not make the old code lose a save by it. With the stream stopped,
+  a seal that was already under way took up the migration, and so bore an earlier position than its commit.
 - **A rewrite that home had already compared.** The check asked whether the table is served *now*. If the log was late
   enough, it was again, and its repaired rows lay after the read's position. This showed once in a survey on starved cores,
   and then once in a test that had passed before. Such a read is now judged up to the newest catalog.

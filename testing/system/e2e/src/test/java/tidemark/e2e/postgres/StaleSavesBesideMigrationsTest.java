@@ -212,20 +212,22 @@ class StaleSavesBesideMigrationsTest extends ShopTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "ALTER TABLE many ALTER n TYPE int USING n + 10",
-        "INSERT INTO many SELECT generate_series(2, 200000); UPDATE many SET n = 10"
+        "ALTER TABLE many ALTER n TYPE bigint USING n + 10",
+        "INSERT INTO many SELECT generate_series(2, 5000); UPDATE many SET n = 10"
       })
   void aWholesaleChangeIsMissedThoughItsSealComesAfterTheWrite(String change) throws Exception {
     String read = "SELECT n FROM many WHERE id = 1";
     try (Visit visit = shop.visit("INSERT INTO many VALUES (1, 1, 0)")) {
       visit.cache(Form.QUERIES, List.of(read));
+      // Each proof would close a seal.
+      visit.gate.holdProofs();
       try (AutoCloseable _ = visit.stopStream()) {
         visit.atHome(change);
         assertEquals("0", RawClient.valuesIn(visit.far.run(read)));
         assertEquals("", visit.errorsOf(SAVE_LINES));
         visit.atHome(ADD);
       }
-      visit.gate.releaseLog();
+      visit.gate.close();
       assertEquals(REFUSED, visit.errorsOf("UPDATE many SET n = 1 WHERE id = 1"));
     }
   }
