@@ -15,7 +15,8 @@ checked that the table's sum had risen by the number of confirmed writes. Proces
 writes came at 15,000 a second from 32 connections, with the mirror following them too. No session read, so no write had
 a probe.
 
-Commit 7b6818e4 has all the variants below behind switches, so that one process could run them in turn.
+Commit 7b6818e4 has all the variants below behind switches, so that one process could run them in turn. They were measured
+with that change on top of 3e680b5e.
 
 ## The roofline
 
@@ -72,6 +73,30 @@ What did need care was every call on a socket from the pool's thread, since the 
 
 Waking the loops takes 1% of the pool's thread, so we did not batch that.
 
+## The same on the whole of that day's work
+
+The runs above had none of the work that landed beside this one, such as the early changes. We ran again on d5e041ad,
+and on c4e8608e, which lacks only the sockets' loops. The first pair of runs lost much time to the host.
+
+| | c4e8608e | d5e041ad |
+|---|---|---|
+| Writes a second, as fast as it goes | 5,300, 5,000, 4,200 | 5,600, 5,300, 7,600 |
+| The same when 12,000 are offered | 2,900, 6,200, 3,800 | 2,900, 6,200, 6,000 |
+| The pool's thread, µs, as fast as it goes | 148, 138, 125 | 82, 64, 65 |
+| The pool's thread and the sockets' loops at 1,000 a second, µs | 246, 232, 228 | 398, 325, 317 |
+| Mean latency at 1,000 a second, ms | 26, 32, 24 | 27, 34, 32 |
+
+The loops still halve the thread's cost under load, and cost about 90 µs more for each write at a low rate, where every
+handover wakes a thread. But **something else now limits both, well below the 8,000 that one thread carried.** The pool's
+thread was busy for a third to a half of the time. On five busy cores the same code carried 6,100 to 8,400, with all the
+cores full.
+
+We did not find the cause. The one clue is that home's QUIC thread now takes about 0.3 of a core whatever the rate of
+writes, where it took 0.06 beside 15,000 direct ones. That fits early changes leaving every 200 µs, which idle cores allow
+and busy ones do not. So we suspect the link: the emulator's one thread, or QUIC's window. The next run should show the
+emulator's processor time, the link's round trip and `tidemark_pool_waiting`, and try a longer interval between early
+frames.
+
 ## What is missed, and what is next
 
 - **PostgreSQL pays about 1.5 times a direct write, and not 1.3.** Without the commit's id it is 1.35 to 1.4. The rest is
@@ -79,5 +104,5 @@ Waking the loops takes 1% of the pool's thread, so we did not batch that.
   for roles that read at their site would spare a pure writer that part.
 - **An insert with a sequence costs over twice a direct one.** Most of the excess is the `DO` block that reads the last
   value, since only an error says that there is none.
-- **The next bottleneck is the pool's thread again.** The largest step would be to keep what is known of a prepared
+- **After that limit, the next is the pool's thread again.** The largest step would be to keep what is known of a prepared
   statement, its verb, consequences and shared name, where today each write works them out from its text.
