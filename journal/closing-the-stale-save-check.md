@@ -84,6 +84,15 @@ The simulator's upsert that was "refused as an insert" was rightly refused, at l
 message as 76 had. A home that had lost its disk gave the site an empty catalog, so the detail withheld the row's key, and the
 judge took a detail without a key for an insert's. It now asks whether the write changed a stale row.
 
+## An application's suite, and a reader's cost
+
+Sequel 5.63's PostgreSQL suite ran once through a site 6 ms from home. None of its 1,235 tests got a `40001`, against 66 under
+the old check. One failed, since a notification has PostgreSQL's process id and not the one that the driver was told.
+
+With pgbench reading 1,000 quiet rows by key, 14 of a cache's 182 samples in Java code were the check's, and 12 of those
+resolved reads. That is too few samples, on a shared machine, to say that a read pays under 1 µs. Resolving a slice of reads
+with one look at the log is the next thing to try.
+
 ## What is left, and what failed
 
 - **A detached partition.** A mark would have to name the partition that held its row, and the log has only roots. Home
