@@ -19,6 +19,8 @@ model, which had not written the code in question.
 
 - [The mirror and its seals](mirror-and-seals.md)
 - [Noticing a change to the catalog without reading it](tripwires.md)
+- [Learning of the catalog's changes from the stream](catalog-in-the-stream.md)
+- [Reading a large catalog by parts](catalog-by-parts.md)
 - [The time of a seal, and whether a mirror needs Raft](time-of-a-seal.md)
 - [The mirror's write path](write-path.md)
 - [A mirror without a quorum](a-mirror-without-a-quorum.md)

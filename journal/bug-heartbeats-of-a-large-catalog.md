@@ -21,4 +21,4 @@
 
 The tester had seen 0.07 for 0.3.0, and we have not explained the difference. We did not measure the build in between.
 
-**Test.** `PulsePaceTest` holds the rule. No test measures PostgreSQL's time.
+**Since then** heartbeats [no longer look at the catalog](catalog-in-the-stream.md), and the spacing has gone with its test.
