@@ -41,6 +41,7 @@ model, which had not written the code in question.
 - [The record of a cluster's servers](the-record-of-servers.md)
 - [A new home node needs a witness](a-new-node-needs-a-witness.md)
 - [Large transactions in PostgreSQL](large-transactions.md)
+- [What a bulk update costs the other tables](behind-the-sender.md)
 - [Drafting a large transaction before its commit](drafts.md)
 - [The memory of a seal](memory-of-a-seal.md)
 - [Attempts at six bugs that stay open](unmended-harms.md)

@@ -88,3 +88,51 @@ Those runs were not traced. In the three traced restarts above, the first seal c
 - The site is not calm sooner after a leader's death. Its reads of the written table begin to wait after about 0.6 s, we believe for writes that are in doubt, so their 3 s of patience start early.
 - The first seal is one batch of 1 to 2 MB, whose stages cannot overlap. Sealing it in parts needs a proof that the catalog has not changed since the last leader's seal, and the traces of what came and went belong to one connection.
 - Followers keep no connection or reading. That would save up to 0.5 s before the heartbeat, and much more with thousands of tables, for three more connections on each.
+
+## A leader that freezes, and one that is only busy
+
+A frozen leader closes no sockets. Reads at a site that writes were then slow for 2.3 to 2.6 s, and the aim was 1 s. Yet on starved cores the lead moved every 5 s, and a copy never ended, since each new leader began it again.
+So the same wait, 0.6 s, was both too long and too short.
+
+We printed the time of each step again, with three home nodes, two caches 150 ms away, and four busy cores for all. The first seal came at 1.0 to 1.6 s, but the reads recovered only 0.6 to 2 s after that.
+
+| what we found | what was done |
+|---|---|
+| The silence took 0.6 s. | The wait follows recent silences, as below. |
+| Ending the old leader's sender took 0.1 s, since `pg_terminate_backend` looks only that often whether its process has gone. | Home looks every 4 ms. From leading to the agreed offset took 100 to 110 ms on quiet cores. |
+| The new leader rehearsed [a draft](drafts.md) as soon as it served a large table. That took a core-second, just then. | It waits 5 s. |
+| Followers rehearsed the catalog only after 50,000 commits. | They do after 1,000. |
+| Every waiting read went home, and was run there on cold code just after the first seal. The log's next frames left 0.4 s late. | Reads [wait in their site](behind-the-sender.md#what-was-changed) while home is behind. |
+| The old leader woke, and ended its successor's stream, which cost another 0.4 s. It had read the others' messages from before they replaced it, and took those for a majority. | Before a leader takes the slot from another node, it waits for its followers' receipts of a new batch. |
+
+We did not time each by itself. The first, second, fourth and last together, with the relays' longer leases, took the quiet figure from 2.3, 2.4 and 2.6 s to 1.8, 1.6 and 1.4. A killed leader gained nothing from them: 0.3 to 0.5 s before, and 0.4 to 0.7 after.
+Its death takes 0.14 s to be noticed, we believe because the kernel frees its memory before it closes its sockets.
+
+### The wait
+
+| option | |
+|---|---|
+| A fixed 0.3 s | Not tried. It would move the lead still more often under load. |
+| Ask PostgreSQL whether the slot still moves | Reasoned. The leader reports only four times a second, and a starved one that is storing a bulk commit does not move it either. |
+| Three times the longest recent silence, up to 1 s | Written first. The starved leaders' silences were of up to 2 s. A longer wait was unsafe, because a leader that is cut off goes on alone after 1.5 s, and would fork. |
+| The same up to 4 s, halving in 20 s. Each node tells the others its wait, and a leader allows that before it goes on alone. | On one core the lead moved four times in three minutes, against 13 in a minute before. The copy ended. But a bulk commit then took each new leader 12 s to reach, by when the wait had shrunk again. |
+| **Up to 5 s, and shrinking by 50 ms in 2 s** | Built. |
+
+One silence can at most double the wait, or a single real pause would slow the next replacement for minutes. Nodes start at 0.6 s, and reach 0.3 s after 12 s of calm.
+The price is that a calm cluster changes its leader for a stall of 0.3 s, and that a leader which freezes just after an overload is replaced only after 5 s.
+
+### Measured
+
+The two builds ran in turn, three times each. PostgreSQL had two quiet cores, and three home nodes, two caches and the clients shared six. The figures are the seconds for which reads were slow or failed, with the failed reads in brackets. No answer was wrong.
+
+| direct commits, reads and writes a second | the leader is | aim | 42bafc94 | 23a8c9fc |
+|---|---|---|---|---|
+| 1,000, 1,200 and 100 | frozen | 1 | 4.1 (170), 3.8, 2.6 | 1.0, 0.7, 0.8 |
+| 6,000, 3,200 and 500 | frozen | 1 | 8.6 (542), 14.6 (2,963), 9.3 (1,318) | 13.3, 5.5, 9.0 (124) |
+| The same | killed | 0.5 | 0.8, 2.0, 1.0 | 2.8, 1.4, 0.9 |
+
+**The aims are missed under the heavier load,** where only the failures have become fewer. We have no trace of those runs. The count includes the time after the frozen node wakes and catches up, and noisy cores lengthen the wait by design.
+Followers still keep no connection or catalog, and their first seal runs on cold code. On quiet cores those steps took 0.4 to 0.5 s of a first takeover.
+
+With PostgreSQL, three home nodes and a cache on two cores, a copy, a bulk update and a comparison all ended, and the lead moved twice, in the first 20 s of 200. On one core it moved once in the three minutes after the start, and the copy ended.
+**But there the bulk update was never stored.** Its batch took over 4 s, which the leader takes for a stalled log, so it began its own tenure again every 33 s. That limit should follow the load as the wait now does. Each of these is one run.

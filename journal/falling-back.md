@@ -175,3 +175,27 @@ found them only in the built-in database's commits and outcomes, where a timesta
 
 A type of its own for positions was not built. Timestamps are declared in 491 places in 171 files, many in arrays, atomics and the hit path, where Java 25 would box them. And they are positions only in a mirror: the same code
 serves the built-in database, where they are times. So `TimestampsTest` reads the sources instead, and fails if shared code adds a duration to a timestamp or converts one. It finds the three old mistakes. It goes by names, so it is weaker than a type.
+
+## After a failover
+
+A standby without the slot was promoted under 1,200 reads a second. Every table was compared for 2 to 3 s, and 1,300 to 2,400 reads failed, though PostgreSQL had room for them. We had guessed that the comparison made the probe late, and so kept the limit at 1. A trace of the limit, the loans and the looks showed that only a tenth of the probes were late, and three other causes.
+
+- **The probe's connection had died with the old server.** Its failure counted as a delay of a second, and was reported a second late. So the limit stood at 1 for just that second. A failed probe is now tried again at once.
+- **A small limit meant no convoys.** Their seats were counted, on the assumption that a read takes a millisecond. At a limit under 9 and a short way, each read by key took a whole loan and its look. A convoy now always has as many seats as take 2 ms beside its round trips. That is no longer than a single read may keep a core, and slow reads still go alone.
+- **The first two seconds passed for a flood.** All connections were new, the pool [eased them in](changing-the-leader.md#easing-the-pool-in), and the code was cold, so loans took 150 to 1,000 ms. After 0.4 s of that, home shed whatever had waited 0.1 s, and rationed the sites to the pace that it had just seen. For 4 s after a new server is first seen, reads now keep their 3 s.
+
+| build | reads that failed |
+|---|---|
+| Before, on quiet cores | 1,313, 1,416 and 2,379 |
+| Seats by time, on quiet cores | 2,002, 1,332 and 717 |
+| The same on four busy cores | 1,825 |
+| And the probe tried again | 1,015 |
+| And no flood for 4 s | 0 |
+
+So the seats alone gained nothing that shows here. What they cost direct writes on two cores was not measured again. The price of the last change is that a true flood after a restart is refused up to 4 s later.
+
+The run with no failure was lucky. On quiet cores, with a leader frozen shortly before, three runs in turn had 903, 238 and 1,483 failures with 42bafc94, and 2,056, 271 and none with 23a8c9fc. Reads were slow for 2.4, 3.1 and 3.2 s, against 4.3, 3.3 and 2.2.
+The host withheld time in the worst of them, whose slowest read took 4.1 s. So **no gain is shown, and the aim of no failure is missed.** We believe that reads now fail by running out of their 3 s while the new pool is still slow, but have no trace of those runs.
+
+Tables already returned one by one, the busiest first. But they joined the catalog only in groups half a second apart, which was most of a small table's wait, and that spacing now follows what a new catalog costs.
+Reads are counted only once a second, so among tables that take a second or two the order is still by size.

@@ -72,3 +72,5 @@ ends when that has been under a third of its rate for a second. The counters of 
 
 [Drafts](drafts.md) later lifted the limit of 400,000 rows. A table that is given up is passed through until it has been
 repaired, and its reads may be more than PostgreSQL can take. Any catalog change during a lag still doubles that lag.
+
+[A later entry](behind-the-sender.md) times the sender again, and the physical WAL beside it.
