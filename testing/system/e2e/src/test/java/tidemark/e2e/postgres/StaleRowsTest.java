@@ -1,7 +1,6 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static tidemark.e2e.postgres.RawClient.valuesIn;
 import static tidemark.e2e.postgres.Shop.ADD;
 import static tidemark.e2e.postgres.Shop.ADD_LINE;
 import static tidemark.e2e.postgres.Shop.ADD_ROW;
@@ -130,11 +129,11 @@ class StaleRowsTest extends ShopTest {
       visit.warm(roles.get(form), token, form.ofReads(), List.of(story.read));
       clients.put(form, visit.connect(roles.get(form)));
     }
-    String old = visit.atHome(story.read);
+    List<String> old = visit.rowsAtHome(story.read);
     visit.commitUnseen(story.change);
     for (Form form : roles.keySet()) {
       List<String> replies = form.ofReads().send(clients.get(form), List.of("BEGIN", story.read));
-      assertEquals(old, valuesIn(replies), "the stale answer to " + story.read);
+      assertEquals(old, Visit.rowsOf(story.read, replies), "the stale answer to " + story.read);
     }
     shop.fronted.awaitProof("eu");
     return clients;

@@ -247,7 +247,8 @@ class StaleSavesBesideMigrationsTest extends ShopTest {
   void theCachesOwnMigrationHidesNoneThatWasMissed() throws Exception {
     try (Visit visit = shop.visit()) {
       visit.keepsLogHeld = true;
-      visit.readStale(ROW, "ALTER TABLE cart ALTER version TYPE bigint USING version + 1");
+      // The rows of a rewrite could reach the log soon enough to count as missed themselves.
+      visit.readStale(ROW, "ALTER TABLE cart ADD spare int DEFAULT 7");
       assertEquals("", Visit.errorsOf(visit.connect(), "CREATE TABLE other (n int)"));
       visit.gate.releaseLog();
       assertEquals(REFUSED, visit.errorsOf(SAVE));

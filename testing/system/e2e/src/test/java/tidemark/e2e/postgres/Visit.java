@@ -75,6 +75,21 @@ final class Visit implements AutoCloseable {
     return valuesIn(replies);
   }
 
+  List<String> rowsAtHome(String read) throws IOException {
+    List<String> replies = home.run(read);
+    assertEquals("", firstErrorIn(replies), replies::toString);
+    return rowsOf(read, replies);
+  }
+
+  /** Rows and errors. Unless the query orders them they are sorted, as a vacuum reorders a heap. */
+  static List<String> rowsOf(String read, List<String> replies) {
+    Stream<String> rows =
+        replies.stream()
+            .filter(line -> line.startsWith("D ") || line.startsWith("E "))
+            .map(line -> valuesIn(List.of(line)));
+    return (read.contains("ORDER BY") ? rows : rows.sorted()).toList();
+  }
+
   String rows() throws IOException {
     return atHome(ALL_ROWS);
   }
@@ -107,9 +122,9 @@ final class Visit implements AutoCloseable {
 
   /** Has a reader get the answer that a cached query had before a change. */
   void miss(String read, String change, Callable<List<String>> reader) throws Exception {
-    String old = atHome(read);
+    List<String> old = rowsAtHome(read);
     commitUnseen(change);
-    assertEquals(old, valuesIn(reader.call()), "the stale answer");
+    assertEquals(old, rowsOf(read, reader.call()), "the stale answer");
     if (!keepsLogHeld) {
       gate.releaseLog();
     }
