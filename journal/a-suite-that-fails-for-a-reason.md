@@ -77,14 +77,17 @@ A race of one in a thousand does not show in a few runs, so we widened its windo
 | d745617c | No | The 25 classes that start first | None failed. We stopped the run when the early changes came. |
 | 7e1b8b67, with the early changes | Yes | 1,272, without most of those of stale saves | Three failed, of which two were the product's. |
 | 23088491 | Yes | The drivers' 54, and two of those three classes | The audit failed again. |
+| 25be40d5 | Yes | 544, mostly of stale saves | Two failed, both by their own fault. |
 
-These ran seven classes at once on seven cores, and the last run four. With the gate mended, the first showed no swallowed refusal that its test did not mean to get. All three failures came with the early changes, and each class passed when run without the patch.
+These ran seven classes at once on seven cores, and the drivers four. With the gate mended, the first showed no swallowed refusal that its test did not mean to get. The three failures of 7e1b8b67 came with the early changes, and each class passed when run without the patch.
 
 - **`ClockTest`** read in the site, wrote the row directly, and then wrote it through the site. It now closes its reads.
 - **A transaction that had written sent its reads by another index home.** Only the written row shows that such a read is clear of it, and the cache trusts that row once the seal has come. The read used to wait for that seal. Now it passed early, found the row unknown, and gave up. `OwnWritesTest` tries until a read stays in the site, so it passed whenever a seal won once. With the patch it took 1.1 s before the early changes, 19 s and over 60 s with them, and 0.7 s once such a read waited for the seal again.
 - **An audit could not count a difference** unless the site's log had reached the label of home's answer, which had become the end of the newest seal. It now waits for the log.
 
 So a wait that plays its scenario again hides a product that has come to fail nearly always. Neither fix has a test that forces its race, so the patch is the evidence for both.
+
+The last run's two failures were of other kinds. A poll without `ORDER BY` was compared with PostgreSQL's answer row by row, and PostgreSQL once gave another order, we suppose after a vacuum. Such answers are now compared as sorted rows. And the known bug of a cache's own migration did not show three times running. By our reading its missed migration rewrote the table, and the rewritten rows reached the log soon enough to count as missed themselves. It now misses an added column, which changes no row, and shows at the first try with and without the patch.
 
 A failed assertion in a class that shares a cluster now ends with the last errors that its raw clients got. We did not make those clients throw, since hundreds of tests compare errors as values.
 
@@ -101,8 +104,9 @@ Over 200 tests had names such as `norAStall`, which say nothing in a list of fai
 | Commit | Machine | Maven's time | Result |
 |---|---|---|---|
 | 78c12f6a | 32 cores, beside other builds and clusters | 21 min: 9 before the end-to-end tests, 10 in them, and 2 for the deadlines | Eight classes failed. |
+| 23a8c9fc | 32 cores, beside a little other work | 20 min | All passed, with 1,841 end-to-end tests. |
 
-That run came just after the rewrite of stale saves and of the commit's path. No thread woke more than 171 ms late, and all tests of deadlines passed. `CollisionsTest` and `OwnWritesTest` failed for the race above. The store's and the mirror's longest classes take 162 and 147 s one after the other, while most cores rest, so that is where the next minutes are.
+The first run came just after the rewrite of stale saves and of the commit's path. No thread woke more than 171 ms late, and all tests of deadlines passed. `CollisionsTest` and `OwnWritesTest` failed for the race above. The store's and the mirror's longest classes take 162 and 147 s one after the other, while most cores rest, so that is where the next minutes are.
 
 ## What is left
 
