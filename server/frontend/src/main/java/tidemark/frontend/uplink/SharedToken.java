@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
 import tidemark.net.FadingToken;
 import tidemark.sql.catalog.Origin;
 
@@ -25,11 +26,28 @@ import tidemark.sql.catalog.Origin;
 public final class SharedToken {
   private static final int MAX_UNPLACED = 16;
 
-  /** A write whose commit the early changes have yet to name. */
-  private record Unplaced(int xid, FadingToken token) {}
+  /** Nearly every commit is named by then, if the early changes are flowing. */
+  private static final long NOTICE_GRACE_NANOS = 5 * Scheduler.MILLIS;
+
+  private static final long FLOWING_NANOS = Scheduler.SECONDS;
+
+  /**
+   * A write whose commit the early changes have yet to name.
+   *
+   * @param graceNanos for so long no read waits for it
+   */
+  private record Unplaced(int xid, FadingToken token, long graceNanos) {
+    boolean bindsAt(long nanos) {
+      return nanos - token.atNanos() >= graceNanos;
+    }
+  }
 
   private final Queue<Unplaced> unplaced = new ConcurrentLinkedQueue<>();
   private final IntToLongFunction commitTsOf;
+
+  /** The last write that the early changes have named. */
+  private volatile FadingToken lastNamed = FadingToken.NONE;
+
   private final AtomicReference<FadingToken> ofReads = new AtomicReference<>(FadingToken.NONE);
   private final AtomicReference<FadingToken> ofAll = new AtomicReference<>(FadingToken.NONE);
   private final Consumer<Committed> neighbours;
@@ -46,15 +64,25 @@ public final class SharedToken {
 
   /** Notes a write that was made through this node, and sends the site's other caches a notice. */
   public void share(Committed write, long nowNanos) {
-    note(write, nowNanos);
+    note(write, nowNanos, 0);
     neighbours.accept(write);
   }
 
+  /**
+   * Takes a neighbour's notice. No promise rests on it, so while the early changes flow, reads
+   * reflect the write once those have it, as on a standby, and do not wait for them.
+   */
   void note(Committed write, long nowNanos) {
-    if (write.xid() == 0) {
+    FadingToken named = lastNamed;
+    boolean areFlowing = named.ts() != 0 && nowNanos - named.atNanos() < FLOWING_NANOS;
+    note(write, nowNanos, areFlowing ? NOTICE_GRACE_NANOS : 0);
+  }
+
+  private void note(Committed write, long nowNanos, long graceNanos) {
+    if (write.xid() == 0 && graceNanos == 0) {
       onSeen(write.token(), nowNanos);
     } else {
-      unplaced.add(new Unplaced(write.xid(), new FadingToken(write.token(), nowNanos)));
+      unplaced.add(new Unplaced(write.xid(), new FadingToken(write.token(), nowNanos), graceNanos));
       Unplaced oldest = unplaced.peek();
       if (oldest != null && unplaced.size() > MAX_UNPLACED) {
         place(oldest, oldest.token.ts());
@@ -90,12 +118,13 @@ public final class SharedToken {
     if (!unplaced.isEmpty()) {
       for (Unplaced write : unplaced) {
         long token = write.token.usefulTs(nowNanos);
-        long commitTs = commitTsOf.applyAsLong(write.xid);
+        long commitTs = write.xid == 0 ? 0 : commitTsOf.applyAsLong(write.xid);
         // An earlier server's commit may have had the same id, under another offset.
         if (token == 0
             || (commitTs != 0 && commitTs <= token && token - commitTs < Origin.LEAP / 2)) {
+          lastNamed = write.token;
           place(write, Math.min(token, commitTs));
-        } else if (countsLaterWrites || write.token.atNanos() - nowNanos <= 0) {
+        } else if (write.bindsAt(nowNanos) || (countsLaterWrites && write.graceNanos == 0)) {
           ts = Math.max(ts, token);
         }
       }

@@ -60,4 +60,27 @@ class SharedTokenTest {
     assertEquals(900, shared.forReadThatCame(10));
     assertEquals(950, shared.forReads(10));
   }
+
+  @Test
+  void aNeighboursWriteCountsAtOnceUnlessTheEarlyChangesAreFlowing() {
+    shared.note(Committed.ofRows(900).by(7), 1);
+    assertEquals(900, shared.forReads(1));
+    commits.put(7, 800L);
+    assertEquals(800, shared.forReads(2));
+
+    shared.note(Committed.ofRows(990).by(8), 3);
+    assertEquals(800, shared.forReads(4));
+    commits.put(8, 950L);
+    assertEquals(950, shared.forReads(5));
+  }
+
+  @Test
+  void aNeighboursWriteThatTheyDoNotNameCountsAfterAMoment() {
+    commits.put(7, 800L);
+    write(900, 7, 1);
+    assertEquals(800, shared.forReads(1));
+    shared.note(Committed.ofRows(990), 2);
+    assertEquals(800, shared.forReads(1 + 5 * Scheduler.MILLIS));
+    assertEquals(990, shared.forReads(2 + 5 * Scheduler.MILLIS));
+  }
 }
