@@ -83,8 +83,9 @@ public final class SharedToken {
       onSeen(write.token(), nowNanos);
     } else {
       unplaced.add(new Unplaced(write.xid(), new FadingToken(write.token(), nowNanos), graceNanos));
-      Unplaced oldest = unplaced.peek();
-      if (oldest != null && unplaced.size() > MAX_UNPLACED) {
+      // Two threads may place the same one, so each goes on until there is room.
+      for (Unplaced oldest;
+          unplaced.size() > MAX_UNPLACED && (oldest = unplaced.peek()) != null; ) {
         place(oldest, oldest.token.ts());
       }
     }

@@ -1,9 +1,12 @@
 package tidemark.frontend.uplink;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Scheduler;
 import tidemark.sql.catalog.Origin;
@@ -82,5 +85,23 @@ class SharedTokenTest {
     shared.note(Committed.ofRows(990), 2);
     assertEquals(800, shared.forReads(1 + 5 * Scheduler.MILLIS));
     assertEquals(990, shared.forReads(2 + 5 * Scheduler.MILLIS));
+  }
+
+  @Test
+  void fewWritesStayUnnamedThoughManyThreadsWriteAndNoneReads() {
+    AtomicInteger asked = new AtomicInteger();
+    SharedToken busy =
+        new SharedToken(
+            _ -> {},
+            _ -> 0,
+            _ -> {
+              asked.incrementAndGet();
+              return 0;
+            });
+    IntStream.rangeClosed(1, 100_000)
+        .parallel()
+        .forEach(xid -> busy.share(Committed.ofRows(xid).by(xid), 1));
+    assertEquals(100_000, busy.forReads(2));
+    assertTrue(asked.get() <= 16, asked + " are unnamed");
   }
 }
