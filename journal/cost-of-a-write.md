@@ -97,6 +97,10 @@ and busy ones do not. So we suspect the link: the emulator's one thread, or QUIC
 emulator's processor time, the link's round trip and `tidemark_pool_waiting`, and try a longer interval between early
 frames.
 
+That guess was wrong: with no early frames at all it carried 5,300. The cause was
+[a queue in the cache that lost its bound](early-changes.md#a-bound-that-did-not-hold). Without it, two runs side by side on
+ten cores each carried 13,460 and 13,470 a second.
+
 ## What is missed, and what is next
 
 - **PostgreSQL pays about 1.5 times a direct write, and not 1.3.** Without the commit's id it is 1.35 to 1.4. The rest is

@@ -41,8 +41,7 @@ One writes through a `DO`, whose whole token still counts. The other compares wi
 ## What each part gains
 
 These are single runs of 20 s of [the main job](../docs/performance.md#a-site-that-writes), on an otherwise idle machine.
-Its host took 1 to 39 s of processor time from them, and the p99 follows that. The switches are in the history of this
-entry's commits. All rows have the faster seal.
+Its host took 1 to 39 s of processor time from them, and the p99 follows that. The switches are in 95d1fd78. All rows have the faster seal.
 
 | Variant | Median, ms | p99, ms | Taken by the host, s |
 |---|---|---|---|
@@ -77,6 +76,50 @@ One write in six is confirmed before its frame has come. The frame is then late 
 second. We have not traced one such frame. The suspects are the lost packets, whose spares follow 0.5 to 2 ms later, and
 the seven or eight threads that must wake on its way. On this virtual machine one wake-up in a hundred takes over 1 ms, as
 the generator's own lateness shows.
+
+Over half of those waits were for a *neighbour's* write, on which no promise rests. At 150 caches nearly all would be. So
+since 95d1fd78 a notice binds only once the early changes have named its commit, or after 5 ms. Its one undisturbed run had a
+p99 of 3.97 ms, against 4.2 to 5.2 before, which proves little. We have not measured how much more often a neighbour now
+misses a write. The next steps are to trace late frames, to send them on the threads that the replies use, and to have
+each frame repeat the one before.
+
+## The main job
+
+These are all the runs of the default, each on an otherwise idle machine of 32 cores, in front of PostgreSQL 15. They
+span the day's changes, and did not alternate with 0.3.1 or 0.3.0, whose figures are from
+[earlier runs](main-job-with-writes.md). No answer was wrong.
+
+| Build | Taken by the host, s | Median, ms | p99, ms | p99.9, ms | Own write, p99 | Left the site | `40001` | Cores | Failed in the warm-up |
+|---|---|---|---|---|---|---|---|---|---|
+| First version | 1 | 0.28 | 4.5 | 7.9 | 9.2 | 0.022% | 95 | 6.0 | 14 |
+| The same | 3 | 0.29 | 4.7 | 8.8 | 9.9 | 0.022% | 96 | 6.5 | 26 |
+| With counters | 78 | 0.62 | 15 | 27 | 19 | 0.015% | 64 | 7.1 | 9 |
+| Waiting on the loop | 26 | 0.31 | 4.2 | 8.3 | 7.8 | 0.020% | 95 | 6.1 | 861 |
+| The same | 9 | 0.31 | 5.2 | 11 | 9.2 | 0.021% | 89 | 6.6 | 19 |
+| 23a8c9fc with counters | 113 | 0.41 | 6.0 | 13 | 10 | 0.020% | 92 | 6.8 | 63,073 |
+| 23a8c9fc | 14 | 0.33 | 159 | 619 | 289 | 0.019% | 83 | 6.5 | 8 |
+| With soft notices | 17 | 0.31 | 126 | 346 | 238 | 0.022% | 99 | 6.8 | 272 |
+| The same | 4 | 0.28 | 4.0 | 7.9 | 10 | 0.023% | 100 | 6.0 | 4 |
+
+In three more runs of the last two builds the host took about 1,200 s, which is half of all the cores. The site then fell
+5 s behind, and half a million statements failed. That is the cliff which a cache must not have, and it is still there.
+
+The stalls in two rows are unexplained. A run with no failing writes had one too (215 ms). Our guess is an automatic
+`ANALYZE`, which changes the catalog, so that no read passes until home has read that and sealed.
+
+Refusals have doubled, from about 50, and with them the fresh reads that go home. They did with `reply_wait` too. We take
+it that reads which do not wait use fewer of the pool's connections, so that more blind writes land on one that has read
+their row.
+
+## A bound that did not hold
+
+Writes through a site fell from 10,600 a second to 4,300, but only with more than eight cores, and no thread at home was
+busy. Everyone suspected the new stream, and switching it off changed nothing. Bisection still led to this work.
+
+A role keeps at most 16 writes whose commits are unnamed. Each writer added one, and removed the oldest if there were too
+many. Two event loops could remove the *same* oldest, so the queue grew with each collision, and counting it took ever
+longer. Reads drain it, which is why the main job showed nothing. Each writer now removes until there is room. A test with
+many threads left 68,835 in the queue before that.
 
 ## The simulator
 
