@@ -20,11 +20,11 @@ import tidemark.origin.History;
  * for a timer unless another has just gone. Any that cannot be sent is dropped, and its readers
  * wait for the seal.
  */
-final class EarlyStream implements EarlyFrame.Outlet { static final boolean OFF=System.getenv().getOrDefault("TM_X","").contains("e");
+final class EarlyStream implements EarlyFrame.Outlet {
   private static final long WANTED_NANOS = 10 * Scheduler.SECONDS;
 
   /** Each message wakes every cache of a site. */
-  private static final long LEAST_INTERVAL_NANOS = System.getenv().getOrDefault("TM_X","").contains("i") ? 0 : 200_000;
+  private static final long LEAST_INTERVAL_NANOS = 200_000;
 
   private static final int MAX_UNSENT_BYTES = 64 << 10;
 
@@ -70,7 +70,7 @@ final class EarlyStream implements EarlyFrame.Outlet { static final boolean OFF=
 
   @Override
   public boolean isWanted() {
-    return !OFF && anyWantedUntilNanos - scheduler.nowNanos() > 0;
+    return anyWantedUntilNanos - scheduler.nowNanos() > 0;
   }
 
   @Override

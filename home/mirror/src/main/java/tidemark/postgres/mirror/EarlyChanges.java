@@ -35,7 +35,7 @@ import tidemark.store.intake.RowKey;
  * <p>It runs on the stream's thread, ahead of the sealer, so the store never has a commit that it
  * has yet to see.
  */
-final class EarlyChanges implements StreamWatcher { static final boolean ROWS=System.getenv().getOrDefault("TM_X","").contains("r");
+final class EarlyChanges implements StreamWatcher {
   /** A larger commit would hold up the stream. */
   private static final int MAX_CHANGES = 256;
 
@@ -313,7 +313,7 @@ final class EarlyChanges implements StreamWatcher { static final boolean ROWS=Sy
     }
     RowChange change = Intake.changeOf(ts, table, key, old.row(), next.row());
     if (change != null) {
-      records.add(ROWS ? change : change.summary());
+      records.add(change.summary());
     }
     return true;
   }

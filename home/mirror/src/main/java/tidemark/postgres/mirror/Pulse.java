@@ -202,7 +202,7 @@ final class Pulse {
     turn.lockInterruptibly();
     try {
       demands.await(sentNanos + awaitRoom(link) - System.nanoTime());
-      if (PACED) { java.util.concurrent.locks.LockSupport.parkNanos(sentNanos + 5_000_000 - System.nanoTime()); } Sent sent = new Sent(++mark, demands.take());
+      Sent sent = new Sent(++mark, demands.take());
       sentNanos = sent.nanos;
       synchronized (this) {
         untaken.add(sent);
@@ -302,6 +302,4 @@ final class Pulse {
       onReply(sent, xid, new Reply(isConfirmed ? beat : null, Moment.of(after), hasReloaded));
     }
   }
-
-static final boolean PACED = System.getenv().getOrDefault("TM_X","").contains("h");
 }

@@ -23,7 +23,7 @@ import tidemark.sql.catalog.Origin;
  * reach only later. So the position of the write's own commit takes its place once they have named
  * that. Thread-safe.
  */
-public final class SharedToken { static final boolean OFF = System.getenv().getOrDefault("TM_X", "").contains("x");
+public final class SharedToken {
   private static final int MAX_UNPLACED = 16;
 
   /** Nearly every commit is named by then, if the early changes are flowing. */
@@ -79,7 +79,7 @@ public final class SharedToken { static final boolean OFF = System.getenv().getO
   }
 
   private void note(Committed write, long nowNanos, long graceNanos) {
-    if (OFF || (write.xid() == 0 && graceNanos == 0)) {
+    if (write.xid() == 0 && graceNanos == 0) {
       onSeen(write.token(), nowNanos);
     } else {
       unplaced.add(new Unplaced(write.xid(), new FadingToken(write.token(), nowNanos), graceNanos));

@@ -197,7 +197,7 @@ final class Settlement {
    */
   void settle(Note.Settled settled, boolean hasSetStaleness, Output out) {
     State state = client.state;
-    long placed = OWN && settled.coverage().xid() != 0 ? client.routing.backend.commitTsOf(settled.coverage().xid()) : 0; ownChanges.onIssued(placed != 0 ? placed : settled.token());
+    ownChanges.onIssued(settled.token());
     state.settledTs = Math.max(state.settledTs, settled.token());
     shareCommit(settled.coverage(), settled.doings(), state.replyWaitNanos);
     if (deed == Deed.WRITE && !hasFailed && settled.token() != 0) {
@@ -272,6 +272,4 @@ final class Settlement {
     mayHaveCommitted = false;
     hasConfirmedState = false;
   }
-
-static final boolean OWN = System.getenv().getOrDefault("TM_X","").contains("c");
 }
