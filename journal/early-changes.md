@@ -41,7 +41,7 @@ One writes through a `DO`, whose whole token still counts. The other compares wi
 ## What each part gains
 
 These are single runs of 20 s of [the main job](../docs/performance.md#a-site-that-writes), on an otherwise idle machine.
-Its host took 1 to 39 s of processor time from them, and the p99 follows that. The switches are in 95d1fd78. All rows have the faster seal.
+Its host took 1 to 39 s of processor time from them, and the p99 follows that. The switches are in 17c33b5d. All rows have the faster seal.
 
 | Variant | Median, ms | p99, ms | Taken by the host, s |
 |---|---|---|---|

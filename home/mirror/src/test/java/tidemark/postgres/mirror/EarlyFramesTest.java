@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
+import tidemark.log.BulkChange;
 import tidemark.log.EarlyFrame;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
@@ -157,5 +158,26 @@ class EarlyFramesTest extends MirrorTest {
       }
     }
     assertTrue(reached < after, reached + " against " + after);
+  }
+
+  @Test
+  void everyFrameCountsAsAChangeOfATableWhileAPartitionOfItIsUnpublished() throws Exception {
+    sealing.countDown();
+    app.run(
+        "CREATE TABLE visit (day int PRIMARY KEY) PARTITION BY LIST (day)",
+        "CREATE TABLE visit_1 PARTITION OF visit FOR VALUES IN (1)");
+    assertMirrored("SELECT * FROM visit");
+    // The lock keeps home from publishing it.
+    connect("app")
+        .run(
+            "CREATE TABLE visit_2 PARTITION OF visit FOR VALUES IN (2); COMMIT; BEGIN; LOCK visit_2 IN SHARE UPDATE EXCLUSIVE MODE");
+    long ts = app.position() + home.intake.catalog().origin().walOffset();
+    Wait.until("a later frame", () -> frames.getLast().frame().afterTs() > ts);
+    int index = indexOf("visit");
+    assertTrue(
+        frames.getLast().frame().records().stream()
+            .anyMatch(
+                record ->
+                    record instanceof BulkChange all && all.reorderedIndexes().contains(index)));
   }
 }

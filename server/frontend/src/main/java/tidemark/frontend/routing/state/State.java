@@ -99,11 +99,11 @@ public final class State {
   private String loginStaleness = "0";
 
   /**
-   * {@code tidemark.reply_wait}: how long a write's confirmation may wait for this cache's log.
-   * While the log is on time, the role's reads then never wait for it, and each write takes its few
-   * milliseconds instead. It is off by default, since a write is promised to return as soon as it
-   * has committed. Turn it on for a role that both writes and reads a lot through one cache. See
-   * journal/holding-the-confirmation.md.
+   * {@code tidemark.reply_wait}: how long a write's confirmation may wait for this cache's log. The
+   * role's reads then wait neither for a write that touches them nor for late early changes, and
+   * each write takes its few milliseconds instead. It is off by default, since a write is promised
+   * to return as soon as it has committed. Turn it on for a role that mostly reads what it has just
+   * written, or gets kept answers. See journal/holding-the-confirmation.md.
    */
   public long replyWaitNanos;
 
