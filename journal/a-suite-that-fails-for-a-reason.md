@@ -115,3 +115,12 @@ The first run came just after the rewrite of stale saves and of the commit's pat
 - `CollisionsTest.anotherRolesReadsDoNotWait` still plays again, since no gate makes a stale answer last over 2 s.
 - No timeout has been moved from real processes into virtual time.
 - The mirror's `Wait` still swallows every exception.
+
+## The whole run on ef3485ff
+
+It failed two end-to-end tests, so the count of green runs starts again.
+
+- `SecondHomeTest` got the needless `40001` after a move, which we had thought mended. The product is unchanged. The test
+  reads in the site again before it writes, as it had before, and the known issue is back in the list.
+- `ManagedServiceTest` ends the WAL sender and drops the slot in one statement, and home had taken the slot again in
+  between. Its wait now outlasts that one error.

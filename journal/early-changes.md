@@ -101,7 +101,11 @@ span the day's changes, and did not alternate with 0.3.1 or 0.3.0, whose figures
 | With soft notices | 17 | 0.31 | 126 | 346 | 238 | 0.022% | 99 | 6.8 | 272 |
 | The same | 4 | 0.28 | 4.0 | 7.9 | 10 | 0.023% | 100 | 6.0 | 4 |
 
-In three more runs of the last two builds the host took about 1,200 s, which is half of all the cores. The site then fell
+Six runs of ef3485ff then alternated with the releases. Its p99 was 3.7, 5.0 and 3.8 ms against 200, 183 and 183 for 0.3.1,
+and 4.9, 4.7 and 222 ms against 5.5, 4.4 and 4.4 for 0.3.0. The medians were 0.29 to 0.36 ms, against 13 to 20 and 0.27 to
+0.35. So the stall came again, in a run from which the host took only 2 s.
+
+In three more runs of the last two builds in the table the host took about 1,200 s, which is half of all the cores. The site then fell
 5 s behind, and half a million statements failed. That is the cliff which a cache must not have, and it is still there.
 
 The stalls in two rows are unexplained. A run with no failing writes had one too (215 ms). Our guess is an automatic

@@ -97,7 +97,8 @@ class ManagedServiceTest {
     String drop =
         "SELECT pg_terminate_backend(active_pid, 1000), pg_drop_replication_slot(slot_name)"
             + " FROM pg_replication_slots";
-    Eventually.expect("the slot to go", () -> direct("shop", drop));
+    // Home may take the slot again between the two calls.
+    Eventually.despite(Eventually.state("55006"), "the slot to go", () -> direct("shop", drop));
     direct("shop", WRITE);
     awaitMirrored();
   }
