@@ -16,6 +16,7 @@ import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.origin.Database;
+import tidemark.store.commit.BuiltInReplica;
 import tidemark.store.commit.Listening;
 import tidemark.store.commit.Replica;
 import tidemark.store.files.Backups;
@@ -73,7 +74,8 @@ public final class DiskDatabase implements HomeStore {
     RocksLibrary.load(directory.root());
     this.scheduler = scheduler;
     this.space = new DiskSpace(directory.root(), usableBytes);
-    this.replica = new Replica(settings.self(), threads.environment(scheduler), limits, metrics);
+    this.replica =
+        BuiltInReplica.of(settings.self(), threads.environment(scheduler), limits, metrics);
     space.publish(metrics);
   }
 

@@ -6,6 +6,7 @@ import java.util.random.RandomGenerator;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
 import tidemark.origin.Database;
+import tidemark.store.commit.BuiltInReplica;
 import tidemark.store.commit.Replica;
 import tidemark.store.rows.Environment;
 import tidemark.store.rows.MemoryStorage;
@@ -25,7 +26,7 @@ public final class MemoryDatabase {
 
   public static Database start(
       String name, Environment environment, StoreLimits limits, Metrics metrics) {
-    Replica replica = new Replica(name, environment, limits, metrics);
+    Replica replica = BuiltInReplica.of(name, environment, limits, metrics);
     AtomicLong nextIndex = new AtomicLong();
     Scheduler scheduler = environment.scheduler();
     replica.load(

@@ -17,6 +17,7 @@ import tidemark.origin.Extract;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
 import tidemark.results.Fill;
+import tidemark.store.commit.BuiltInReplica;
 import tidemark.store.commit.Replica;
 import tidemark.store.files.Backups;
 import tidemark.store.rows.Environment;
@@ -68,7 +69,7 @@ final class SimulatedReplicas {
               SimulatedReplicas.this::wallMicros,
               life::nowNanos,
               world.newRandom());
-      replica = new Replica(name, environment, limits, metrics);
+      replica = BuiltInReplica.of(name, environment, limits, metrics);
       storage = flushed.copy();
       next = (int) replica.load(storage, this::append) + 1;
       replica.onLeader(leader == null ? null : leader.name);

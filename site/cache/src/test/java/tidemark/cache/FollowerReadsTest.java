@@ -28,6 +28,7 @@ import tidemark.origin.ReadResult;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
 import tidemark.sql.Call;
+import tidemark.store.commit.BuiltInReplica;
 import tidemark.store.commit.Replica;
 import tidemark.store.rows.Environment;
 import tidemark.store.rows.MemoryStorage;
@@ -154,7 +155,8 @@ class FollowerReadsTest {
         Environment.on(
             node, () -> 1_800_000_000_000_000L + world.nowNanos() / 1_000, world.newRandom());
     Replica replica =
-        new Replica(node.self().name(), environment, StoreLimits.DEFAULT, metrics.get(number));
+        BuiltInReplica.of(
+            node.self().name(), environment, StoreLimits.DEFAULT, metrics.get(number));
     var _ = new FeedServer(node, node, replica, Metrics.NONE);
     var _ =
         new HomeServer(

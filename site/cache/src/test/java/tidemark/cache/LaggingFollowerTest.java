@@ -21,6 +21,7 @@ import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
 import tidemark.sql.Call;
 import tidemark.sql.Shape;
+import tidemark.store.commit.BuiltInReplica;
 import tidemark.store.commit.Replica;
 import tidemark.store.rows.Environment;
 import tidemark.store.rows.MemoryStorage;
@@ -88,7 +89,7 @@ class LaggingFollowerTest {
     Environment environment =
         Environment.on(
             node, () -> 1_800_000_000_000_000L + world.nowNanos() / 1_000, world.newRandom());
-    return new Replica(node.self().name(), environment, StoreLimits.DEFAULT, Metrics.NONE);
+    return BuiltInReplica.of(node.self().name(), environment, StoreLimits.DEFAULT, Metrics.NONE);
   }
 
   private Backend serve(SimNode node, Replica replica) {

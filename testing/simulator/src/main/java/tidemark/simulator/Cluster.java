@@ -25,6 +25,7 @@ import tidemark.origin.Backend;
 import tidemark.origin.Database;
 import tidemark.origin.HandedOverBackend;
 import tidemark.simulator.wire.SimulatedPort;
+import tidemark.store.commit.BuiltInReplica;
 import tidemark.store.commit.Replica;
 import tidemark.store.files.Backups;
 import tidemark.store.rows.Environment;
@@ -258,7 +259,7 @@ final class Cluster {
             node::wallMicros,
             node::nowNanos,
             machine.seed == null ? world.newRandom() : new SplittableRandom(machine.seed));
-    Replica replica = new Replica(node.self().name(), environment, scenario.store(), metrics);
+    Replica replica = BuiltInReplica.of(node.self().name(), environment, scenario.store(), metrics);
     machine.member = consensus.join(node, replica, machine.disk.copy());
     machine.feed = new FeedServer(node, node, replica, metrics, scenario.feed());
     if (!hasSnapshotOfMemory) {

@@ -13,6 +13,7 @@ import tidemark.core.Scheduler;
 import tidemark.log.Frame;
 import tidemark.net.Peer;
 import tidemark.sql.catalog.Catalog;
+import tidemark.store.commit.BuiltInReplica;
 import tidemark.store.commit.Replica;
 import tidemark.store.rows.Environment;
 import tidemark.store.rows.MemoryStorage;
@@ -134,7 +135,7 @@ public final class Consensus {
     observed = start.copy();
     // It never leads, and applies each entry in the instant that it becomes durable.
     observer =
-        new Replica(
+        BuiltInReplica.of(
             "observer",
             Environment.on(new Instantly(world), () -> 0, random),
             limits,

@@ -96,23 +96,38 @@ public final class Replica implements Database {
   private long closedTs;
   private Catalog catalog = Catalog.EMPTY;
 
-  public Replica(String name, Environment environment, StoreLimits limits, Metrics metrics) {
-    this(name, environment, limits, metrics, null);
-  }
-
-  /** With an upstream it keeps a mirror of that, and takes no writes. */
+  /** This one runs writes while it leads. */
   public Replica(
       String name,
       Environment environment,
       StoreLimits limits,
       Metrics metrics,
-      @Nullable Upstream upstream) {
+      Writer.Factory writers) {
+    this(name, environment, limits, metrics, new Sequencer(environment, limits, null, writers));
+  }
+
+  /** This one keeps a mirror of its upstream, and takes no writes. */
+  public Replica(
+      String name,
+      Environment environment,
+      StoreLimits limits,
+      Metrics metrics,
+      Upstream upstream) {
+    this(name, environment, limits, metrics, new Sequencer(environment, limits, upstream, null));
+  }
+
+  private Replica(
+      String name,
+      Environment environment,
+      StoreLimits limits,
+      Metrics metrics,
+      Sequencer sequencer) {
     this.name = name;
     this.environment = environment;
     this.scheduler = environment.scheduler();
     this.limits = limits;
     this.listening = new Listening(scheduler, this);
-    this.sequencer = new Sequencer(environment, limits, metrics, upstream);
+    this.sequencer = sequencer;
     this.toSequencer = new Gathering(scheduler, sequencer::execute);
     this.fromSequencer = new Gathering(environment.sequencer(), scheduler);
     this.commits =

@@ -3,13 +3,11 @@ package tidemark.store.commit;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidemark.core.Metrics;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
@@ -32,10 +30,10 @@ import tidemark.store.state.LogEntry.Opening;
 import tidemark.store.state.Meta;
 import tidemark.store.state.Outcomes;
 import tidemark.store.state.ReplicatedLog;
-import tidemark.store.txn.Request;
 
 /**
- * Follows the log on the sequencer's thread, and holds a {@link Tenure} while this replica leads.
+ * Follows the log on the sequencer's thread, and holds a {@link Leadership} while this replica
+ * leads.
  *
  * <p>A tenure starts by appending an opening with a random id. When that has been applied, so has
  * every entry that will ever count before it, and the tenure builds on exactly that state. At the
@@ -60,7 +58,7 @@ final class Sequencer {
   private final Executor thread;
   private final Environment environment;
   private final StoreLimits limits;
-  private final LongAdder retries;
+  private final Writer.@Nullable Factory writers;
   private final @Nullable Upstream upstream;
   private Outcomes outcomes = new Outcomes();
   private @Nullable ReplicatedLog log;
@@ -80,14 +78,17 @@ final class Sequencer {
   private @Nullable SqlException refusal;
   private int recordedRefusals;
 
-  Sequencer(Environment given, StoreLimits limits, Metrics metrics, @Nullable Upstream upstream) {
+  /** Exactly one of {@code upstream} and {@code writers} is given. */
+  Sequencer(
+      Environment given,
+      StoreLimits limits,
+      @Nullable Upstream upstream,
+      Writer.@Nullable Factory writers) {
     this.upstream = upstream;
     this.thread = given.sequencer();
     this.environment = given.withSequencer(this::execute);
     this.limits = limits;
-    this.retries =
-        metrics.counter(
-            "tidemark_db_retries_total", "Large transactions run again after losing a conflict.");
+    this.writers = writers;
   }
 
   /**
@@ -199,12 +200,11 @@ final class Sequencer {
       reply.fail(new SqlException("25006", "a mirror takes its writes from PostgreSQL alone"));
       return;
     }
-    if (!(tenure instanceof Tenure writer)) {
+    if (!(tenure instanceof Writer writer)) {
       reply.fail(refusal == null ? StoreErrors.notLeading() : unavailable(refusal));
       return;
     }
-    Request request = new Request(write, issuedTs);
-    if (writer.join(request, reply)) {
+    if (writer.join(write, issuedTs, reply)) {
       return;
     }
     WriteOutcome recorded;
@@ -222,7 +222,7 @@ final class Sequencer {
       reply.fail(StoreErrors.overloaded("results of recent writes to remember"));
     } else {
       recordedRefusals += refusal == null ? 0 : 1;
-      writer.submit(request, refusal, reply);
+      writer.submit(write, issuedTs, refusal, reply);
     }
   }
 
@@ -252,8 +252,8 @@ final class Sequencer {
               id, view, environment, limits, append, replicas, Objects.requireNonNull(storage))
           .lead(upstream);
     }
-    Pipeline pipeline = new Pipeline(id, view, environment, append, replicas::isBacklogged);
-    return new Tenure(pipeline, environment, limits, retries);
+    return Objects.requireNonNull(writers)
+        .begin(id, view, environment, append, replicas::isBacklogged);
   }
 
   private long clockLeadMicros() {

@@ -15,7 +15,6 @@ import tidemark.origin.Database;
 import tidemark.origin.History;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
-import tidemark.store.intake.Leadership;
 import tidemark.store.rows.Environment;
 import tidemark.store.rows.StoreErrors;
 import tidemark.store.rows.StoreLimits;
@@ -37,7 +36,7 @@ import tidemark.store.txn.Transaction;
  * <p>Calls run one way. This class chooses a part's path, a job follows the long one, and both end
  * it in the {@link Ledger}. {@link Turns} and {@link Reservation} only hold tasks until their time.
  */
-final class Tenure implements Leadership, Speculator.Decider {
+final class Tenure implements Writer, Speculator.Decider {
   private static final int MAX_OPEN = 20_000;
   private static final long IDLE_LIMIT_NANOS = 60 * Scheduler.SECONDS;
   private static final long SWEEP_NANOS = Scheduler.SECONDS;
@@ -83,16 +82,15 @@ final class Tenure implements Leadership, Speculator.Decider {
         });
   }
 
-  /**
-   * Whether the same write is under way, or only this tenure has its outcome. If so, the reply will
-   * get that.
-   */
-  boolean join(Request repeat, Reply<WriteOutcome> reply) {
-    return ledger.join(repeat, reply);
+  @Override
+  public boolean join(Write write, long issuedTs, Reply<WriteOutcome> reply) {
+    return ledger.join(new Request(write, issuedTs), reply);
   }
 
-  /** Takes a write that is not under way and has no recorded outcome. It runs it, or refuses it. */
-  void submit(Request request, @Nullable SqlException refusal, Reply<WriteOutcome> reply) {
+  @Override
+  public void submit(
+      Write write, long issuedTs, @Nullable SqlException refusal, Reply<WriteOutcome> reply) {
+    Request request = new Request(write, issuedTs);
     long ageMicros = pipeline.timestamps().now() - request.issuedTs;
     OpenTransaction known = ledger.transaction(request.write.transaction());
     if (ageMicros > Database.START_WITHIN_MICROS || predatesRestore(request)) {

@@ -24,9 +24,6 @@ import tidemark.store.files.DataDirectory;
 
 /** How Ratis is set up, where that differs from its defaults. */
 final class RaftConfiguration {
-  /** Above any batch: a chunk that holds the largest row, a full batch, and the largest outcome. */
-  static final SizeInBytes MAX_ENTRY = SizeInBytes.valueOf("30MB");
-
   /** How many of the newest entries a snapshot leaves in the log. */
   static final int KEPT_ENTRIES = 64;
 
@@ -54,7 +51,7 @@ final class RaftConfiguration {
     Log.Appender.setRetryPolicy(properties, "10ms,10, 200ms," + Integer.MAX_VALUE / 2);
     Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
 
-    Log.Appender.setBufferByteLimit(properties, MAX_ENTRY);
+    Log.Appender.setBufferByteLimit(properties, Seeds.MAX_ENTRY);
 
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf("32MB"));
     Log.setSegmentCacheNumMax(properties, 2);

@@ -20,6 +20,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.SizeInBytes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.DurableFiles;
@@ -44,6 +45,9 @@ import tidemark.store.state.Meta;
  */
 public final class Seeds {
   private static final Logger LOG = LoggerFactory.getLogger(Seeds.class);
+
+  /** Above any batch: a chunk that holds the largest row, a full batch, and the largest outcome. */
+  public static final SizeInBytes MAX_ENTRY = SizeInBytes.valueOf("30MB");
 
   private Seeds() {}
 
@@ -212,7 +216,7 @@ public final class Seeds {
         LogSegment.readSegmentFile(
             segment.getPath().toFile(),
             segment.getStartEnd(),
-            RaftConfiguration.MAX_ENTRY,
+            MAX_ENTRY,
             CorruptionPolicy.EXCEPTION,
             null,
             entry -> {

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import tidemark.core.Metrics;
+import tidemark.store.commit.BuiltInReplica;
 import tidemark.store.commit.Replica;
 import tidemark.store.election.DiskCopy;
 import tidemark.store.election.Election;
@@ -46,7 +47,7 @@ class DamagedFilesTest {
     World world = new World(1);
     Environment environment =
         Environment.on(world.start("db-1", "home"), () -> 1, world.newRandom());
-    Replica replica = new Replica("db-1", environment, StoreLimits.DEFAULT, Metrics.NONE);
+    Replica replica = BuiltInReplica.of("db-1", environment, StoreLimits.DEFAULT, Metrics.NONE);
     DiskCopy copy = new DiskCopy(directory, Backups.CACHE_BYTES, replica, () -> {});
     try {
       copy.open((_, _) -> {});
