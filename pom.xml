@@ -29,20 +29,24 @@
     <module>home/store</module>
     <module>home/postgres</module>
     <module>home/mirror</module>
+    <module>home/pgclient</module>
     <module>home/gateway</module>
     <module>site/rows</module>
     <module>site/disk</module>
     <module>site/standby</module>
     <module>site/cache</module>
+    <module>server/session</module>
+    <module>builtin/database</module>
+    <module>builtin/session</module>
     <module>server/frontend</module>
     <module>server/forward</module>
     <module>server/node</module>
     <module>server/cli</module>
     <module>clients/java</module>
+    <module>tools/bench</module>
+    <module>tools/check</module>
     <module>testing/testkit</module>
     <module>testing/simulator</module>
-    <module>testing/bench</module>
-    <module>testing/check</module>
     <module>testing/system/harness</module>
     <module>testing/system/e2e</module>
     <module>testing/system/conformance</module>
@@ -52,6 +56,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <ratis.version>3.3.0</ratis.version>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-sources/.* -Xep:ArrayRecordComponent:OFF</errorprone>
     <!-- A module whose tests start servers runs several classes at once, and gives each some cores.
          testkit's Turns shares the machine's cores among the classes of all modules. -->

@@ -11,7 +11,6 @@
   <artifactId>tidemark-store</artifactId>
 
   <properties>
-    <ratis.version>3.3.0</ratis.version>
     <forkCount>${slowTestForks}</forkCount>
     <coresPerTestClass>2</coresPerTestClass>
   </properties>
@@ -41,16 +40,6 @@
       <version>${ratis.version}</version>
     </dependency>
     <dependency>
-      <groupId>org.apache.ratis</groupId>
-      <artifactId>ratis-grpc</artifactId>
-      <version>${ratis.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.ratis</groupId>
-      <artifactId>ratis-metrics-default</artifactId>
-      <version>${ratis.version}</version>
-    </dependency>
-    <dependency>
       <groupId>tidemark</groupId>
       <artifactId>tidemark-testkit</artifactId>
       <version>${project.version}</version>
@@ -65,11 +54,6 @@
     <dependency>
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -13,12 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>tidemark</groupId>
-      <artifactId>tidemark-origin</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>tidemark</groupId>
-      <artifactId>tidemark-passthrough</artifactId>
+      <artifactId>tidemark-builtin-session</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -17,6 +17,11 @@
   <dependencies>
     <dependency>
       <groupId>tidemark</groupId>
+      <artifactId>tidemark-builtin-database</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>tidemark</groupId>
       <artifactId>tidemark-mirror</artifactId>
       <version>${project.version}</version>
     </dependency>

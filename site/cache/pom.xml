@@ -35,8 +35,15 @@
     </dependency>
     <dependency>
       <groupId>tidemark</groupId>
-      <artifactId>tidemark-store</artifactId>
+      <artifactId>tidemark-builtin-database</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>tidemark</groupId>
+      <artifactId>tidemark-builtin-database</artifactId>
+      <version>${project.version}</version>
+      <classifier>doubles</classifier>
       <scope>test</scope>
     </dependency>
     <dependency>

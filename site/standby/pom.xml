@@ -17,7 +17,7 @@
   <dependencies>
     <dependency>
       <groupId>tidemark</groupId>
-      <artifactId>tidemark-gateway</artifactId>
+      <artifactId>tidemark-pgclient</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -41,6 +41,12 @@
     </dependency>
     <dependency>
       <groupId>tidemark</groupId>
+      <artifactId>tidemark-builtin-database</artifactId>
+      <version>${project.version}</version>
+      <classifier>doubles</classifier>
+    </dependency>
+    <dependency>
+      <groupId>tidemark</groupId>
       <artifactId>tidemark-disk</artifactId>
       <version>${project.version}</version>
       <classifier>doubles</classifier>

@@ -5,7 +5,7 @@
     </encoder>
   </appender>
   <logger name="org.apache.ratis" level="${ratis.level:-OFF}"/>
-  <logger name="tidemark.store.LogRepair" level="ERROR"/>
+  <logger name="tidemark.store.raftfiles.LogRepair" level="ERROR"/>
   <root level="WARN">
     <appender-ref ref="console"/>
   </root>

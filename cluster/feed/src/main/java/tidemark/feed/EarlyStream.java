@@ -31,7 +31,7 @@ final class EarlyStream implements EarlyFrame.Outlet {
   private final Scheduler scheduler;
   private final CommitLog database;
   private final Outbox outbox;
-  private final Leases leases;
+  private final LiveRelays leases;
   private final Predicate<String> hasRoom;
   private final LongAdder sentBytes;
   private final Map<String, Long> wantedUntilNanos = new HashMap<>();
@@ -49,7 +49,7 @@ final class EarlyStream implements EarlyFrame.Outlet {
       Scheduler scheduler,
       CommitLog database,
       Outbox outbox,
-      Leases leases,
+      LiveRelays leases,
       Predicate<String> hasRoom,
       Metrics metrics) {
     this.scheduler = scheduler;

@@ -55,7 +55,7 @@ public final class FeedServer {
   /** It also spares nearly all probes a look at the disk. */
   final Chain chain;
 
-  private final Leases leases;
+  private final LiveRelays leases;
   private final LogShaper shaper;
   private final LiveStream live;
   private final EarlyStream early;
@@ -78,7 +78,7 @@ public final class FeedServer {
     this.database = database;
     chain = Chain.following(database);
     outbox = new Outbox(network);
-    leases = new Leases(scheduler);
+    leases = new LiveRelays(scheduler);
     shaper = new LogShaper(scheduler, network, database, metrics, limits);
     Departures<LogServer.Sent> departures =
         new Departures<>(scheduler, network, DEPARTURES_PERIOD_NANOS, _ -> {});

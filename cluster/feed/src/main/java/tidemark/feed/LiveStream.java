@@ -49,7 +49,7 @@ final class LiveStream {
   private final Network network;
   private final String homeSite;
   private final Outbox outbox;
-  private final Leases leases;
+  private final LiveRelays leases;
   private final LogShaper shaper;
   private final Departures<LogServer.Sent> departures;
   private final LargePieces large;
@@ -65,7 +65,7 @@ final class LiveStream {
       Scheduler scheduler,
       Network network,
       Outbox outbox,
-      Leases leases,
+      LiveRelays leases,
       LogShaper shaper,
       Departures<LogServer.Sent> departures,
       LargePieces large,

@@ -38,8 +38,8 @@ final class LogShaper {
   private static final int FAR_MORE = 3;
 
   private final class Site {
-    final Arrears arrears = new Arrears();
-    final Choke choke = new Choke(limits.chokeNanos());
+    final RelayLag relayLag = new RelayLag();
+    final LinkCongestion congestion = new LinkCongestion(limits.chokeNanos());
     final LogBudget budget = new LogBudget(limits.leastBytesPerSecond());
     long reviewedNanos;
     long halvedNanos;
@@ -131,7 +131,7 @@ final class LogShaper {
   boolean onProgress(Peer relay, long positionTs) {
     long nowNanos = scheduler.nowNanos();
     Site site = sites.computeIfAbsent(relay.site(), this::newSite);
-    boolean isStuck = site.arrears.isStuck(relay.name(), lagNanos(positionTs, nowNanos), nowNanos);
+    boolean isStuck = site.relayLag.isStuck(relay.name(), lagNanos(positionTs, nowNanos), nowNanos);
     boolean isChoked = isChoked(site, nowNanos);
     if (isChoked && network.isFull(relay.site())) {
       // What the link carried while it choked must not be taken for its capacity.
@@ -170,11 +170,11 @@ final class LogShaper {
   }
 
   private boolean isChoked(Site site, long nowNanos) {
-    if (!site.arrears.isBehind()) {
-      site.choke.end();
+    if (!site.relayLag.isBehind()) {
+      site.congestion.end();
       return false;
     }
-    return site.choke.mayPass(rate, nowNanos) && !site.budget.wasLimited(nowNanos);
+    return site.congestion.mayPass(rate, nowNanos) && !site.budget.wasLimited(nowNanos);
   }
 
   /**

@@ -42,7 +42,7 @@ public interface Network {
     /** The names of the time zones that a node has used, for the home nodes. */
     ZONES,
     /** What the primary is like, for a site's standby to be compared with. */
-    LIKENESS,
+    SERVER_TRAITS,
     /** A planned stop of PostgreSQL, between the leading home node and all others. */
     PAUSE,
     /** Offsets and shares of connections, between home nodes. */

@@ -1,6 +1,6 @@
 package tidemark.origin;
 
-import tidemark.core.Scheduler;
+import tidemark.core.Promises;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.sql.Call;
@@ -23,7 +23,7 @@ public record Read(
     long schemaTs,
     OwnWrites own,
     boolean needsSeal) {
-  public static final long MAX_STALENESS_NANOS = 2 * Scheduler.SECONDS;
+  public static final long MAX_STALENESS_NANOS = Promises.STALENESS_NANOS;
 
   public Read(Call call, long token, long maxStalenessNanos, long pinnedTs) {
     this(call, token, maxStalenessNanos, pinnedTs, 0);

@@ -4,7 +4,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import tidemark.core.Scheduler;
 import tidemark.gateway.lending.Pool;
-import tidemark.gateway.session.SessionSql;
+import tidemark.pgclient.session.SessionSql;
 import tidemark.postgres.connect.PostgresUrl;
 
 /** Makes tokens for the writes of an application that is connected straight to PostgreSQL. */

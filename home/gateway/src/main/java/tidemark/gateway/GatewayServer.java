@@ -12,12 +12,12 @@ import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
-import tidemark.gateway.connection.GatewayLoop;
 import tidemark.gateway.lending.PoolSettings;
-import tidemark.gateway.protocol.Lease;
+import tidemark.gateway.protocol.PooledSession;
 import tidemark.gateway.tokens.Timeline;
 import tidemark.net.Network;
 import tidemark.passthrough.wire.PostgresLogin;
+import tidemark.pgclient.connection.GatewayLoop;
 import tidemark.postgres.accord.Accord;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.transport.loop.EventLoopScheduler;
@@ -72,7 +72,7 @@ public final class GatewayServer implements AutoCloseable {
 
   /** See {@link PoolSettings#size}. Any thread may call it. */
   public void setPoolSize(int connections) {
-    own.execute(() -> service.pool.allowance.setTotal(connections));
+    own.execute(() -> service.pool.quota.setTotal(connections));
   }
 
   /** Has new sessions get new connections from now on. Any thread may call it. */
@@ -101,7 +101,7 @@ public final class GatewayServer implements AutoCloseable {
           service
               .tunnel
               .listenersOf(site)
-              .forEach((name, lease) -> pids.put(name, ((Lease) lease).pid()));
+              .forEach((name, pooled) -> pids.put(name, ((PooledSession) pooled).pid()));
           then.accept(pids);
         });
   }

@@ -3,26 +3,26 @@ package tidemark.gateway;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import tidemark.core.Metrics;
-import tidemark.gateway.connection.Dialler;
-import tidemark.gateway.connection.GatewayThread;
 import tidemark.gateway.convoy.Convoys;
-import tidemark.gateway.lending.Allowance;
+import tidemark.gateway.lending.ConnectionQuota;
 import tidemark.gateway.lending.DelayProbe;
-import tidemark.gateway.lending.Deputy;
+import tidemark.gateway.lending.PeerTerminator;
 import tidemark.gateway.lending.Pool;
 import tidemark.gateway.lending.PoolSettings;
 import tidemark.gateway.lending.ReadLimit;
 import tidemark.gateway.logins.LoginChecks;
 import tidemark.gateway.logins.Profiles;
 import tidemark.gateway.logins.RoleWatch;
-import tidemark.gateway.passwords.Tickets;
-import tidemark.gateway.protocol.Lease;
+import tidemark.gateway.protocol.PooledSession;
 import tidemark.gateway.tokens.FollowerLag;
 import tidemark.gateway.tokens.Timeline;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.passthrough.tunnel.HomeEnd;
 import tidemark.passthrough.tunnel.Stream;
+import tidemark.pgclient.connection.Dialler;
+import tidemark.pgclient.connection.GatewayThread;
+import tidemark.pgclient.passwords.Tickets;
 import tidemark.postgres.accord.Accord;
 import tidemark.postgres.connect.Failovers;
 import tidemark.postgres.connect.PostgresUrl;
@@ -67,7 +67,7 @@ public final class GatewayService {
             new Tickets(credentials),
             timeline,
             accord.offsets,
-            new Allowance(accord.budget, settings.size(), thread::nowNanos),
+            new ConnectionQuota(accord.budget, settings.size(), thread::nowNanos),
             readLimit,
             probe,
             url,
@@ -85,11 +85,13 @@ public final class GatewayService {
     Convoys convoys = new Convoys(pool, readLimit, metrics);
     BiFunction<Peer, Stream, Stream.Listener> accept =
         (peer, stream) ->
-            new Lease(pool, profiles, convoys, checks, isTurnedAway, peer.site(), stream);
+            new PooledSession(pool, profiles, convoys, checks, isTurnedAway, peer.site(), stream);
     tunnel = new HomeEnd(thread, network, url.machine().random(), pool.queue::grant, accept);
     tunnel.standAsideWhile(isTurnedAway);
-    Deputy deputy = new Deputy(pool, probe, network, accord);
-    tunnel.speakFor(new Hearsay(pool, accord.offsets, new Failovers(url), deputy, url.database()));
+    PeerTerminator peerTerminator = new PeerTerminator(pool, probe, network, accord);
+    tunnel.speakFor(
+        new HistoryExchange(
+            pool, accord.offsets, new Failovers(url), peerTerminator, url.database()));
     directWrites = new DirectWrites(thread, pool, url, isTurnedAway);
     accord.talkOver(thread, network);
   }

@@ -12,9 +12,8 @@
  *       has done. {@code probe} has the queries that show which rows a statement has changed.
  *   <li>{@code lending} decides who gets which connection, and when.
  *   <li>{@code tokens} makes tokens, and {@code catalog} takes the looks that they need.
- *   <li>{@code connection} dials PostgreSQL, with {@code passwords}.
- *   <li>{@code session} has what sessions and connections keep between transactions.
- *   <li>{@code effects} tells from the catalog what a text can set off.
  * </ol>
+ *
+ * <p>Its connections and what sessions keep on them are in {@code tidemark.pgclient}.
  */
 package tidemark.gateway;

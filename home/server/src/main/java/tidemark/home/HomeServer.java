@@ -16,6 +16,7 @@ import tidemark.core.Allowance;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.Metrics;
+import tidemark.core.Promises;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
@@ -55,7 +56,7 @@ public final class HomeServer {
   private static final int MAX_RUNNING = 100_000;
 
   /** A running read is waited for through such a stall of the log, and still fails within 5 s. */
-  private static final long SHORT_STALL_NANOS = 2 * Scheduler.SECONDS;
+  private static final long SHORT_STALL_NANOS = Promises.ANSWER_NANOS - 3 * Scheduler.SECONDS;
 
   private static final int MAX_FETCH_RANGES = 1024;
   private static final int MAX_FETCH_BYTES = 4 << 20;

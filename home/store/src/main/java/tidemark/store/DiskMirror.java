@@ -17,12 +17,12 @@ import tidemark.core.SqlException;
 import tidemark.net.Members;
 import tidemark.net.Network;
 import tidemark.origin.Database;
-import tidemark.store.commit.Replica;
 import tidemark.store.election.DiskCopy;
 import tidemark.store.election.Election;
 import tidemark.store.files.DataDirectory;
 import tidemark.store.intake.RemoteUpstream;
-import tidemark.store.raft.Seeds;
+import tidemark.store.raftfiles.Seeds;
+import tidemark.store.replica.Replica;
 import tidemark.store.rocks.RocksLibrary;
 import tidemark.store.rows.StoreLimits;
 

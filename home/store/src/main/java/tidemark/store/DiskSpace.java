@@ -11,7 +11,7 @@ import tidemark.core.Metrics;
  * Watches the room on a replica's disk. A ballast file is given up when the room runs low, so that
  * the replica can go on closing timestamps and answering reads while it refuses writes.
  */
-final class DiskSpace {
+public final class DiskSpace {
   private static final int BALLAST_BYTES = 64 << 20;
 
   /** Writes stop below this, which leaves room to flush what has been accepted. */
@@ -27,13 +27,13 @@ final class DiskSpace {
   private final LongSupplier usableBytes;
   private boolean isLow;
 
-  DiskSpace(Path directory, LongSupplier usableBytes) {
+  public DiskSpace(Path directory, LongSupplier usableBytes) {
     this.ballast = directory.resolve("ballast");
     this.usableBytes = usableBytes;
   }
 
   /** The room where a folder is, or will be. */
-  static long usableAt(Path directory) {
+  public static long usableAt(Path directory) {
     Path existing = directory.toAbsolutePath();
     while (!Files.exists(existing)) {
       existing = Objects.requireNonNull(existing.getParent());
@@ -41,7 +41,7 @@ final class DiskSpace {
     return existing.toFile().getUsableSpace();
   }
 
-  void publish(Metrics metrics) {
+  public void publish(Metrics metrics) {
     metrics.gauge(
         "tidemark_db_disk_free_bytes",
         "Room on the home node's disk.",
@@ -57,12 +57,12 @@ final class DiskSpace {
     return usableBytes.getAsLong() + ballast.toFile().length() >= AMPLE_BYTES;
   }
 
-  boolean hasRoomForRefusals() {
+  public boolean hasRoomForRefusals() {
     return usableBytes.getAsLong() >= SPARE_BYTES;
   }
 
   /** Whether writes must be refused. */
-  boolean check() throws IOException {
+  public boolean check() throws IOException {
     long usable = usableBytes.getAsLong();
     isLow = usable < (isLow ? AMPLE_BYTES : LOW_BYTES);
     if (isLow) {

@@ -6,13 +6,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Logs a trouble every few seconds, once it has lasted that long. One thread at a time uses it. */
-final class LastingTrouble {
+public final class LastingTrouble {
   private static final Logger LOG = LoggerFactory.getLogger(LastingTrouble.class);
   private static final Duration PERIOD = Duration.ofSeconds(10);
 
   private long warnedNanos = System.nanoTime();
 
-  void note(@Nullable String trouble) {
+  public void note(@Nullable String trouble) {
     if (trouble == null) {
       warnedNanos = System.nanoTime();
     } else if (System.nanoTime() - warnedNanos > PERIOD.toNanos()) {

@@ -20,12 +20,12 @@ import tidemark.store.rows.Environment;
 import tidemark.store.rows.Workers;
 
 /** A store's threads, which end together. */
-final class StoreThreads implements AutoCloseable {
+public final class StoreThreads implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StoreThreads.class);
 
   private final List<Runnable> closers = new ArrayList<>();
 
-  Environment environment(Scheduler scheduler) {
+  public Environment environment(Scheduler scheduler) {
     int cores = Runtime.getRuntime().availableProcessors();
     return new Environment(
         scheduler,
@@ -42,7 +42,7 @@ final class StoreThreads implements AutoCloseable {
   }
 
   /** Its user bounds the queue. Tasks that come after closing are dropped. */
-  Executor pool(String name, int size) {
+  public Executor pool(String name, int size) {
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
             size,
@@ -57,7 +57,7 @@ final class StoreThreads implements AutoCloseable {
   }
 
   /** On a thread of its own, with the pause between runs. */
-  void repeat(String name, Duration pause, Runnable task) {
+  public void repeat(String name, Duration pause, Runnable task) {
     ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(threads(name));
     closers.add(thread::shutdown);
     var _ = thread.scheduleWithFixedDelay(task, 0, pause.toNanos(), TimeUnit.NANOSECONDS);

@@ -1,5 +1,5 @@
 /**
- * The mirror's store and the built-in database, assembled on disk or in memory. Only the node that
- * opens it calls these classes. The packages below do the work.
+ * The store of a home node, assembled for a mirror. Only the node that opens it calls these
+ * classes. The packages below do the work, and the built-in database stands on them too.
  */
 package tidemark.store;

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tidemark.testkit.Polling.eventually;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -40,6 +41,7 @@ import tidemark.store.intake.Seal;
 import tidemark.store.intake.SlotSight;
 import tidemark.store.intake.Upstream;
 import tidemark.testkit.FreePorts;
+import tidemark.testkit.ReleasedFolders;
 import tidemark.transport.ClusterNetwork;
 import tidemark.transport.loop.Addresses;
 import tidemark.transport.loop.EventLoopScheduler;
@@ -170,7 +172,7 @@ class DiskMirrorTest {
     seal("kept");
     usableBytes = 100 << 20;
     awaitObstacle("db-1", "disk is full");
-    DiskCluster.eventually(() -> database("db-1").leader() == null ? 1 : null);
+    eventually(() -> database("db-1").leader() == null ? 1 : null);
     usableBytes = 1 << 30;
     assertEquals("kept", position());
 
@@ -186,7 +188,7 @@ class DiskMirrorTest {
 
   @Test
   void aReleasedMirrorOpensWithTheRowsThatWereOnlyInItsRaftLog() throws IOException {
-    ReleasedDataTest.unzip("format-4", "db-1", root);
+    ReleasedFolders.unzip("format-4", "db-1", root);
     list(1);
     for (int run = 0; run < 2; run++) {
       start("db-1");
@@ -219,7 +221,7 @@ class DiskMirrorTest {
             new Silent("shop", HOSTS, "1"),
             Metrics.NONE,
             () -> usableBytes)) {
-      DiskCluster.eventually(
+      eventually(
           () ->
               String.valueOf(twin.store().database().obstacle()).contains("has its name")
                   ? 1
@@ -236,7 +238,7 @@ class DiskMirrorTest {
   void aRunningMirrorHearsOfTheOthersFailovers() throws IOException {
     startAll(3);
     upstreams.get("db-1").known.add("a promotion");
-    DiskCluster.eventually(() -> upstreams.get("db-3").known.contains("a promotion") ? 1 : null);
+    eventually(() -> upstreams.get("db-3").known.contains("a promotion") ? 1 : null);
   }
 
   @Test
@@ -267,7 +269,7 @@ class DiskMirrorTest {
     startAll(3);
     stop("db-3");
     stop("db-2");
-    DiskCluster.eventually(() -> "db-1".equals(database("db-1").leader()) ? 1 : null);
+    eventually(() -> "db-1".equals(database("db-1").leader()) ? 1 : null);
     start("db-3", new Silent("shop", List.of("staging:5432"), "2"));
     assertKeptOut("db-3", "the same --postgres");
     assertFalse(isTurnedAway("db-1"));
@@ -284,11 +286,11 @@ class DiskMirrorTest {
     list(2);
     Silent wrong = new Silent("shop", List.of("staging:5432"), "2");
     start("db-2", wrong);
-    DiskCluster.eventually(() -> "db-2".equals(database("db-2").leader()) ? 1 : null);
+    eventually(() -> "db-2".equals(database("db-2").leader()) ? 1 : null);
     start("db-1");
     assertKeptOut("db-1", "the same --postgres");
     wrong.refusal = "the record lists other servers";
-    DiskCluster.eventually(() -> "db-1".equals(database("db-1").leader()) ? 1 : null);
+    eventually(() -> "db-1".equals(database("db-1").leader()) ? 1 : null);
     assertFalse(isTurnedAway("db-1"));
   }
 
@@ -302,7 +304,7 @@ class DiskMirrorTest {
       awaitObstacle(name, wrong.refusal);
     }
     start("db-1");
-    DiskCluster.eventually(() -> "db-1".equals(database("db-1").leader()) ? 1 : null);
+    eventually(() -> "db-1".equals(database("db-1").leader()) ? 1 : null);
     assertFalse(isTurnedAway("db-1"));
     assertNull(database("db-2").leader());
     assertNull(database("db-3").leader());
@@ -321,7 +323,7 @@ class DiskMirrorTest {
     String leader = Objects.requireNonNull(database("db-1").leader());
     stopAll();
     startWithoutRecord(leader);
-    DiskCluster.eventually(() -> upstreams.get(leader).awaitsWitness ? null : 1);
+    eventually(() -> upstreams.get(leader).awaitsWitness ? null : 1);
     awaitAllInStep();
   }
 
@@ -351,7 +353,7 @@ class DiskMirrorTest {
     startAll(3);
     String connected = "db-3".equals(database("db-1").leader()) ? "db-2" : "db-3";
     upstreams.forEach((name, upstream) -> upstream.server = name.equals(connected) ? "1" : "");
-    DiskCluster.eventually(() -> connected.equals(database(connected).leader()) ? 1 : null);
+    eventually(() -> connected.equals(database(connected).leader()) ? 1 : null);
   }
 
   private void list(int count) throws IOException {
@@ -395,7 +397,7 @@ class DiskMirrorTest {
   }
 
   private void awaitAllInStep() {
-    DiskCluster.eventually(
+    eventually(
         () ->
             running.keySet().stream()
                     .allMatch(
@@ -406,20 +408,19 @@ class DiskMirrorTest {
   }
 
   private void awaitObstacle(String name, String words) {
-    DiskCluster.eventually(
-        () -> String.valueOf(database(name).obstacle()).contains(words) ? 1 : null);
+    eventually(() -> String.valueOf(database(name).obstacle()).contains(words) ? 1 : null);
   }
 
   private void assertKeptOut(String name, String reason) {
     awaitObstacle(name, reason);
     LockSupport.parkNanos(1_500 * Scheduler.MILLIS);
-    DiskCluster.eventually(() -> isTurnedAway(name) ? 1 : null);
+    eventually(() -> isTurnedAway(name) ? 1 : null);
     assertNull(database(name).history());
     assertNull(database(name).leader());
   }
 
   private Intake leadersIntake() {
-    return DiskCluster.eventually(
+    return eventually(
         () ->
             upstreams.values().stream()
                 .map(upstream -> upstream.idle.intake)

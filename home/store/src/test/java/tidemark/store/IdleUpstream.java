@@ -7,7 +7,7 @@ import tidemark.store.intake.Intake;
 import tidemark.store.intake.Upstream;
 
 /** It leaves the storing of rows to the test. */
-final class IdleUpstream implements Upstream, Upstream.Follower {
+public final class IdleUpstream implements Upstream, Upstream.Follower {
   volatile @Nullable Intake intake;
 
   @Override

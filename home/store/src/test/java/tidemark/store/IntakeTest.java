@@ -25,9 +25,15 @@ import tidemark.log.BulkChange;
 import tidemark.log.LogRecord;
 import tidemark.log.Passing;
 import tidemark.log.RowChange;
+import tidemark.sql.Call;
+import tidemark.sql.RowCursor;
+import tidemark.sql.RowSource;
+import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
+import tidemark.sql.plan.Definition;
+import tidemark.sql.planner.Plans;
 import tidemark.store.intake.CopiedRows;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.Draft;
@@ -54,7 +60,7 @@ class IntakeTest {
   private static final int IDS = 900;
   private static final byte[] NONE = {};
 
-  private final SimulatedReplicas definitions = new SimulatedReplicas(1, 1, StoreLimits.DEFAULT);
+  private Catalog defined = Catalog.EMPTY;
   private final MemoryStorage storage = new MemoryStorage();
   private final ArrayDeque<byte[]> unapplied = new ArrayDeque<>();
   private final ArrayDeque<Runnable> folding = new ArrayDeque<>();
@@ -87,8 +93,8 @@ class IntakeTest {
             (_, _) -> {},
             storage);
     leadership = intake.lead(new IdleUpstream());
-    definitions.run("CREATE TABLE t (id bigint PRIMARY KEY, kind bigint, n bigint, body text)");
-    definitions.run("CREATE INDEX by_kind ON t (kind)");
+    define("CREATE TABLE t (id bigint PRIMARY KEY, kind bigint, n bigint, body text)");
+    define("CREATE INDEX by_kind ON t (kind)");
     // The primary key is not at the end of this one's keys.
     publish(define("CREATE INDEX by_id_and_n ON t (id, n)"));
     applyAll();
@@ -283,11 +289,35 @@ class IntakeTest {
     applyAll();
   }
 
+  private static final class NoRows implements RowCursor {
+    @Override
+    public boolean next() {
+      return false;
+    }
+
+    @Override
+    public byte[] array() {
+      return NONE;
+    }
+
+    @Override
+    public int offset() {
+      return 0;
+    }
+
+    @Override
+    public int length() {
+      return 0;
+    }
+  }
+
   private Catalog define(String sql) {
-    definitions.run(sql);
-    Catalog catalog = definitions.database().catalog();
-    table = catalog.requireTable("t");
-    return catalog;
+    Call call = new Call(new Shape(sql, List.of()), NONE, "UTC", 0);
+    Definition plan = (Definition) new Plans(defined).plan(call.shape());
+    RowSource noRows = (_, _) -> new NoRows();
+    defined = plan.apply(call, defined, noRows).withVersion(defined.version() + 1);
+    table = defined.requireTable("t");
+    return defined;
   }
 
   private void publish(Catalog catalog) throws InterruptedException {

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tidemark.builtin.database.raft.Backup;
 import tidemark.origin.TimestampRanges;
-import tidemark.store.raft.Backup;
 
 /** Asks a running replica for a copy of its data. */
 @Command(

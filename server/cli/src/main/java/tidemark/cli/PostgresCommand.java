@@ -29,7 +29,7 @@ import tidemark.postgres.connect.ClusterName;
 import tidemark.postgres.connect.HostWatch;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
-import tidemark.postgres.connect.Seat;
+import tidemark.postgres.connect.PrimaryRecord;
 
 /** Checks a PostgreSQL database, prepares it for Tidemark, and undoes that. */
 @Command(
@@ -173,8 +173,8 @@ public final class PostgresCommand {
       if (link.one("SELECT pg_is_in_recovery()", row -> row.getBoolean(1))) {
         throw new UserError("%s is a standby: promote it first", url);
       }
-      Seat.adopt(link, url, isWholeList, id);
-      Optional.ofNullable(Seat.read(link))
+      PrimaryRecord.adopt(link, url, isWholeList, id);
+      Optional.ofNullable(PrimaryRecord.read(link))
           .ifPresent(
               seat -> {
                 System.out.printf(

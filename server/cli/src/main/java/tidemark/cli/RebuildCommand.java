@@ -10,8 +10,8 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tidemark.builtin.database.DiskDatabase;
 import tidemark.origin.TimestampRanges;
-import tidemark.store.DiskDatabase;
 import tidemark.store.files.DataDirectory;
 
 /** Starts a new cluster from one surviving replica. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tidemark.store.DiskDatabase;
+import tidemark.builtin.database.DiskDatabase;
 
 /** Makes a replica's data folder from a backup. */
 @Command(

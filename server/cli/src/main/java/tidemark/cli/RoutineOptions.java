@@ -7,9 +7,9 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
-import tidemark.gateway.effects.CatalogGraph;
-import tidemark.gateway.effects.Code;
-import tidemark.gateway.effects.Lookout;
+import tidemark.pgclient.effects.CatalogGraph;
+import tidemark.pgclient.effects.Code;
+import tidemark.pgclient.effects.GraphKeeper;
 import tidemark.postgres.catalog.NamePatterns;
 import tidemark.postgres.connect.PostgresUrl;
 
@@ -33,8 +33,8 @@ final class RoutineOptions {
   /** Says which of a database's routines pin the sessions that run them. */
   List<String> describePinning(PostgresUrl url) throws SQLException {
     CatalogGraph graph;
-    try (Lookout lookout = new Lookout(url, stateless())) {
-      graph = lookout.look().graph();
+    try (GraphKeeper graphKeeper = new GraphKeeper(url, stateless())) {
+      graph = graphKeeper.look().graph();
     }
     Map<String, List<String>> byExtension =
         graph.pinningRoutines().stream()

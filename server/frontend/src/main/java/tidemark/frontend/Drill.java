@@ -2,7 +2,7 @@ package tidemark.frontend;
 
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
-import tidemark.frontend.routing.proofs.Proofs;
+import tidemark.session.verdicts.SharedVerdicts;
 
 /**
  * Proves the application's queries over and over, once in a process's life, so that the JVM
@@ -33,15 +33,15 @@ final class Drill {
   private static void run() {
     try {
       Thread.sleep(DELAY);
-      for (int proofs = 0; proofs < PROOFS; ) {
-        int before = proofs;
-        for (Runnable exercise : Proofs.exercises()) {
+      for (int sharedVerdicts = 0; sharedVerdicts < PROOFS; ) {
+        int before = sharedVerdicts;
+        for (Runnable exercise : SharedVerdicts.exercises()) {
           long startNanos = System.nanoTime();
           exercise.run();
-          proofs++;
+          sharedVerdicts++;
           Thread.sleep(Duration.ofNanos(REST * (System.nanoTime() - startNanos)));
         }
-        Thread.sleep(proofs == before ? DELAY : PAUSE);
+        Thread.sleep(sharedVerdicts == before ? DELAY : PAUSE);
       }
     } catch (InterruptedException _) {
       // The planner only stays slow.

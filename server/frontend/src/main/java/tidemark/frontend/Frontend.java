@@ -33,6 +33,8 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tidemark.builtin.session.Parsers;
+import tidemark.builtin.session.Sessions;
 import tidemark.core.Metrics;
 import tidemark.core.OpenFiles;
 import tidemark.core.Scheduler;
@@ -45,23 +47,21 @@ import tidemark.frontend.http.HttpRoute;
 import tidemark.frontend.http.Probes;
 import tidemark.frontend.postgres.OpenSessions;
 import tidemark.frontend.postgres.SqlPort;
-import tidemark.frontend.queries.QueryStatistics;
-import tidemark.frontend.queries.Tallies;
-import tidemark.frontend.routing.builtin.Parsers;
-import tidemark.frontend.routing.builtin.Sessions;
-import tidemark.frontend.routing.kept.KeptAnswers;
-import tidemark.frontend.routing.saves.SharedReads;
-import tidemark.frontend.routing.session.Audits;
-import tidemark.frontend.routing.session.ExportedSnapshots;
-import tidemark.frontend.routing.session.Routing;
-import tidemark.frontend.routing.session.StandbyUse;
 import tidemark.frontend.security.Security;
-import tidemark.frontend.uplink.RehearsalUplink;
-import tidemark.frontend.uplink.SharedTokens;
-import tidemark.frontend.uplink.Uplink;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.origin.Backend;
+import tidemark.session.base.Audits;
+import tidemark.session.base.ExportedSnapshots;
+import tidemark.session.base.Routing;
+import tidemark.session.base.StandbyUse;
+import tidemark.session.kept.KeptAnswers;
+import tidemark.session.queries.QueryStatistics;
+import tidemark.session.queries.Tallies;
+import tidemark.session.saves.SharedReads;
+import tidemark.session.uplink.RehearsalUplink;
+import tidemark.session.uplink.SharedTokens;
+import tidemark.session.uplink.Uplink;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Origin;
 
@@ -235,7 +235,7 @@ public final class Frontend {
 
   /** For a cache whose SQL port listens at that address. See {@link Bypass}. */
   public void giveWayWithoutHome(Uplink uplink, InetSocketAddress address) {
-    Doorkeeper keeper = new Doorkeeper(this, address, bypass, uplink);
+    BypassSwitch keeper = new BypassSwitch(this, address, bypass, uplink);
     var _ = door.scheduleWithFixedDelay(keeper::look, 0, DOOR_LOOK_MILLIS, TimeUnit.MILLISECONDS);
   }
 

@@ -4,7 +4,7 @@ import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import tidemark.frontend.routing.builtin.Parsers;
+import tidemark.builtin.session.Parsers;
 
 /**
  * Threads that take shorter texts first, though not for ever. The queue holds one text for each

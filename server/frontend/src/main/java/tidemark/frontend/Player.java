@@ -25,8 +25,8 @@ import tidemark.core.BinaryFormat;
 import tidemark.core.Rows;
 import tidemark.core.SqlType;
 import tidemark.core.TextFormat;
-import tidemark.frontend.uplink.RehearsalUplink;
-import tidemark.frontend.wire.Output;
+import tidemark.session.uplink.RehearsalUplink;
+import tidemark.session.wire.Output;
 import tidemark.sql.Call;
 import tidemark.sql.Shape;
 

@@ -17,11 +17,11 @@ import tidemark.disk.Disk;
 import tidemark.disk.DiskSettings;
 import tidemark.feed.FeedLimits;
 import tidemark.feed.SiteFeed;
-import tidemark.frontend.uplink.Uplink;
 import tidemark.net.Peer;
 import tidemark.net.SiteRelay;
 import tidemark.origin.Backend;
 import tidemark.origin.Testimony;
+import tidemark.session.uplink.Uplink;
 import tidemark.standby.SiteStandby;
 import tidemark.transport.loop.EventLoopScheduler;
 

@@ -9,9 +9,9 @@ import org.slf4j.LoggerFactory;
 import tidemark.forward.ForwardServer;
 import tidemark.forward.floor.SiteFloors;
 import tidemark.frontend.security.Security;
-import tidemark.frontend.uplink.SharedTokens;
 import tidemark.net.SiteRelay;
 import tidemark.origin.Backend;
+import tidemark.session.uplink.SharedTokens;
 import tidemark.transport.loop.EventLoopScheduler;
 
 /** A cache's part in forwarded requests. It has a floor even if only its neighbours have a port. */

@@ -12,7 +12,7 @@ import tidemark.cache.read.Practice;
 import tidemark.cache.rehearsal.MadeUpWrites;
 import tidemark.frontend.DressRehearsal;
 import tidemark.frontend.Frontend;
-import tidemark.frontend.uplink.SharedTokens;
+import tidemark.session.uplink.SharedTokens;
 import tidemark.sql.Call;
 import tidemark.transport.loop.EventLoopScheduler;
 

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tidemark.cache.rehearsal.RehearsalBackend;
-import tidemark.frontend.postgres.Understudy;
+import tidemark.frontend.postgres.WarmUpClient;
 
 /**
  * Has the JVM load and compile what reads, migrations and bulk updates need, before a cache takes
@@ -23,13 +23,13 @@ final class Rehearsal {
   static void run(Duration limit, Consumer<byte[]> replies) {
     long startNanos = System.nanoTime();
     // A node learns only from home which kind of database it has.
-    RehearsalBackend mirror = new RehearsalBackend(Understudy.ROLE);
-    List<Understudy> clients =
+    RehearsalBackend mirror = new RehearsalBackend(WarmUpClient.ROLE);
+    List<WarmUpClient> clients =
         Stream.of(mirror, new RehearsalBackend(null))
-            .map(backend -> new Understudy(backend, RehearsalBackend.QUERIES))
+            .map(backend -> new WarmUpClient(backend, RehearsalBackend.QUERIES))
             .toList();
     for (int read = 0; read < READS && System.nanoTime() - startNanos < limit.toNanos(); read++) {
-      Understudy client = clients.get(read / READS_PER_CONNECTION % clients.size());
+      WarmUpClient client = clients.get(read / READS_PER_CONNECTION % clients.size());
       replies.accept(client.ask(read, RehearsalBackend.argumentOf(read)));
       if (read % READS_PER_CONNECTION == READS_PER_CONNECTION / 2) {
         mirror.migrate();

@@ -16,6 +16,9 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tidemark.builtin.database.DiskDatabase;
+import tidemark.builtin.database.raft.Backup;
+import tidemark.builtin.database.raft.StoreSettings;
 import tidemark.core.Reply;
 import tidemark.core.Rows;
 import tidemark.core.Scheduler;
@@ -23,7 +26,6 @@ import tidemark.core.SqlException;
 import tidemark.feed.FeedServer;
 import tidemark.forward.AppServer;
 import tidemark.forward.home.AppAddress;
-import tidemark.frontend.uplink.Uplink;
 import tidemark.gateway.GatewayServer;
 import tidemark.gateway.lending.PoolSettings;
 import tidemark.home.HomeLimits;
@@ -47,22 +49,20 @@ import tidemark.postgres.admin.StandbySlot;
 import tidemark.postgres.catalog.Survey;
 import tidemark.postgres.connect.HostWatch;
 import tidemark.postgres.connect.PrimaryChoice;
-import tidemark.postgres.connect.Seat;
+import tidemark.postgres.connect.PrimaryRecord;
 import tidemark.postgres.connect.TimelineFile;
 import tidemark.postgres.mirror.Mirror;
 import tidemark.postgres.mirror.MirrorSettings;
 import tidemark.postgres.mirror.MirrorStatus;
 import tidemark.postgres.mirror.Verification;
+import tidemark.session.uplink.Uplink;
 import tidemark.sql.Call;
 import tidemark.sql.Shape;
-import tidemark.standby.LikenessServer;
-import tidemark.store.DiskDatabase;
+import tidemark.standby.TraitsServer;
 import tidemark.store.DiskMirror;
 import tidemark.store.HomeStore;
 import tidemark.store.election.Election;
 import tidemark.store.files.DataDirectory;
-import tidemark.store.raft.Backup;
-import tidemark.store.raft.StoreSettings;
 import tidemark.transport.loop.EventLoopScheduler;
 import tidemark.transport.tls.Credentials;
 import tidemark.transport.wire.Listing;
@@ -286,7 +286,7 @@ public final class ReplicaRole {
               feed::hurry);
       backend = server.backend(settings.replicas(), wiring.random());
       if (postgres != null) {
-        var _ = new LikenessServer(scheduler, wiring.network(), postgres.url());
+        var _ = new TraitsServer(scheduler, wiring.network(), postgres.url());
       }
       BooleanSupplier isTurnedAway =
           () ->
@@ -433,7 +433,7 @@ public final class ReplicaRole {
         return null;
       }
       PrimaryChoice choice = postgres.url().primaryChoice();
-      Seat seat = choice.seat();
+      PrimaryRecord seat = choice.seat();
       return seat != null && seat.server().equals(choice.connections.reachedServer())
           ? new Primary(seat.host(), seat.reign())
           : null;

@@ -5,13 +5,13 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.cache.read.Practice;
-import tidemark.frontend.uplink.Uplink;
 import tidemark.net.SiteRelay;
 import tidemark.node.admin.OrderExchange;
 import tidemark.node.admin.SessionExchange;
 import tidemark.node.status.Observed;
 import tidemark.origin.Backend;
 import tidemark.postgres.admin.PlannedStop;
+import tidemark.session.uplink.Uplink;
 import tidemark.sql.catalog.Catalog;
 import tidemark.standby.SiteStandby;
 

@@ -3,10 +3,10 @@ package tidemark.node;
 import java.util.List;
 import java.util.function.Supplier;
 import tidemark.frontend.Frontend;
-import tidemark.frontend.routing.session.StandbyUse;
-import tidemark.gateway.connection.GatewayLoop;
 import tidemark.net.Peer;
+import tidemark.pgclient.connection.GatewayLoop;
 import tidemark.postgres.connect.PostgresUrl;
+import tidemark.session.base.StandbyUse;
 import tidemark.standby.SiteStandby;
 import tidemark.transport.loop.EventLoopScheduler;
 

@@ -17,10 +17,10 @@ import tidemark.cache.read.Activity;
 import tidemark.cache.read.Demand;
 import tidemark.cache.read.LoopReads;
 import tidemark.cache.read.OwnWritesCheck;
-import tidemark.cache.read.Patience;
 import tidemark.cache.read.Practice;
 import tidemark.cache.read.QueryActivity;
 import tidemark.cache.read.Resolver;
+import tidemark.cache.read.RunBudget;
 import tidemark.core.KeyRange;
 import tidemark.core.Metrics;
 import tidemark.core.Reply;
@@ -349,7 +349,7 @@ public final class CacheNode implements Backend {
         .execute(
             () -> {
               List<String> lines =
-                  Explanation.of(query, call, held, frontier, owner, Patience.ofWorker(scheduler));
+                  Explanation.of(query, call, held, frontier, owner, RunBudget.ofWorker(scheduler));
               scheduler.execute(() -> reply.succeed(lines));
             });
   }

@@ -8,7 +8,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import tidemark.cache.fetch.Holdings;
-import tidemark.cache.read.Patience;
+import tidemark.cache.read.RunBudget;
 import tidemark.core.KeyRange;
 import tidemark.core.KeyText;
 import tidemark.core.Keys;
@@ -36,10 +36,10 @@ final class Explanation {
 
   /** The owner is a node's name. It runs the query, so it is for a worker thread. */
   static List<String> of(
-      Query query, Call call, Holdings held, Frontier frontier, String owner, Patience patience) {
+      Query query, Call call, Holdings held, Frontier frontier, String owner, RunBudget runBudget) {
     Catalog catalog = frontier.catalog();
     List<Scanned> scanned = new ArrayList<>();
-    HeldSnapshot run = held.rows.snapshot(frontier.point(), frontier.ts(), () -> true, patience);
+    HeldSnapshot run = held.rows.snapshot(frontier.point(), frontier.ts(), () -> true, runBudget);
     try {
       query.execute(call, run, scanned);
     } catch (SqlException ignored) {

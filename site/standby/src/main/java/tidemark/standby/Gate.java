@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Promises;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
@@ -52,7 +53,7 @@ final class Gate<S> {
   private static final long IDLE_LOOK_NANOS = 50 * Scheduler.MILLIS;
 
   /** Longer than any read may be stale. */
-  private static final long SEAL_MEMORY_NANOS = 3 * Scheduler.SECONDS;
+  private static final long SEAL_MEMORY_NANOS = Promises.STALENESS_NANOS + Scheduler.SECONDS;
 
   private final SqlException behind = because("it lacks what the read needs");
   private final SqlException ahead = because("it is ahead of the site's log");
@@ -101,7 +102,7 @@ final class Gate<S> {
   private @Nullable Look look;
   private @Nullable Era era;
   private SqlException whyNoLook = because("it has not been reached yet");
-  private Kinship kinship = new Kinship();
+  private LineageCheck lineageCheck = new LineageCheck();
 
   /** Counts the changes of either server. */
   private long lineage;
@@ -268,7 +269,7 @@ final class Gate<S> {
     if (!era.server.isInRecovery()) {
       throw because("it has been promoted, or is no standby");
     }
-    if (!kinship.isProved()) {
+    if (!lineageCheck.isProved()) {
       throw because("it has not been seen to replay what this primary commits");
     }
     return era;
@@ -323,13 +324,13 @@ final class Gate<S> {
   }
 
   private void tick() {
-    boolean seeksKinship = era != null && era.server.isInRecovery() && !kinship.isProved();
-    if (seeksKinship || scheduler.nowNanos() - lookNanos >= IDLE_LOOK_NANOS) {
+    boolean seeksLineage = era != null && era.server.isInRecovery() && !lineageCheck.isProved();
+    if (seeksLineage || scheduler.nowNanos() - lookNanos >= IDLE_LOOK_NANOS) {
       looksWanted = Math.max(looksWanted, looksEnded + 1);
     }
     proceed();
     Long defined = era == null ? null : seals.ceilingKey(era.redefinedTs);
-    if (era != null && defined != null && kinship.isProved() && replayedTs() >= defined) {
+    if (era != null && defined != null && lineageCheck.isProved() && replayedTs() >= defined) {
       surveys.maybeBegin(era);
     }
   }
@@ -362,11 +363,11 @@ final class Gate<S> {
     }
     Era now = new Era(log.primary(), log.redefinedTs(), look.server());
     if (era == null || !era.hasServersOf(now)) {
-      kinship = new Kinship();
+      lineageCheck = new LineageCheck();
       lineage++;
     }
     era = now;
-    kinship.compare(log, look);
+    lineageCheck.compare(log, look);
   }
 
   /** Gives the number of the first look that will have begun after this call. */

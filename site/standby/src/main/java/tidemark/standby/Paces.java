@@ -3,6 +3,7 @@ package tidemark.standby;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.regex.Pattern;
+import tidemark.core.Promises;
 import tidemark.core.Scheduler;
 
 /**
@@ -14,7 +15,7 @@ final class Paces {
   private static final int SLACK = 4;
 
   /** For a new text. It leaves time for home to answer within 5 s. */
-  private static final long FIRST_NANOS = 3 * Scheduler.SECONDS;
+  private static final long FIRST_NANOS = Promises.ANSWER_NANOS - 2 * Scheduler.SECONDS;
 
   private static final Pattern VALUES = Pattern.compile("'[^']*+'|\\d++");
 

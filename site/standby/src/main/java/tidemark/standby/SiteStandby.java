@@ -11,8 +11,6 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.Metrics;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
-import tidemark.gateway.connection.Dialler;
-import tidemark.gateway.connection.GatewayThread;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.origin.Backend;
@@ -21,6 +19,8 @@ import tidemark.origin.Read;
 import tidemark.passthrough.standby.Finding;
 import tidemark.passthrough.standby.Inquiry;
 import tidemark.passthrough.standby.Standby;
+import tidemark.pgclient.connection.Dialler;
+import tidemark.pgclient.connection.GatewayThread;
 import tidemark.postgres.connect.PostgresUrl;
 
 /** A cache's use of the hot standby in its site. */
@@ -32,7 +32,7 @@ public final class SiteStandby implements Standby {
   private final GatewayThread thread;
   private final Backend backend;
   private final PostgresUrl url;
-  private final Visits visits;
+  private final StandbyQueries visits;
   private final LongAdder answered;
   private final LongAdder declined;
 
@@ -63,10 +63,10 @@ public final class SiteStandby implements Standby {
     Surveyor surveyor = new Surveyor(thread, network, networkThread, homeNodes, url);
     IntSupplier share = () -> Math.max(2, watch.maxConnections() / 2 / caches.getAsInt());
     visits =
-        new Visits(
+        new StandbyQueries(
             thread,
             new Gate<>(thread, () -> LogMoment.of(backend), watch::look, surveyor),
-            new Seats(thread, dialler, share),
+            new StandbyPool(thread, dialler, share),
             Math.min(MAX_REPLY_BYTES, Runtime.getRuntime().maxMemory() / 16));
     thread.repeat(REPORT_NANOS, this::report);
 
@@ -104,7 +104,7 @@ public final class SiteStandby implements Standby {
 
   @Override
   public Transaction newTransaction() {
-    Stay stay = new Stay(visits.seats);
+    Stay stay = new Stay(visits.pool);
     return new Transaction() {
       @Override
       public void ask(Inquiry inquiry, Reply<Finding> reply) {
@@ -145,6 +145,6 @@ public final class SiteStandby implements Standby {
     obstacle = now;
     suggestedDelayMillis = visits.gate.waits.suggestedDelayMillis(thread.nowNanos());
     lagSeconds = visits.gate.lagNanos() / (double) Scheduler.SECONDS;
-    connections = visits.seats.count();
+    connections = visits.pool.count();
   }
 }

@@ -5,37 +5,37 @@ import org.jspecify.annotations.Nullable;
 /** A transaction on the standby, which keeps its seat between its queries. */
 final class Stay {
   /** What its first query was admitted with; null until that has run. */
-  Gate.@Nullable Pass<Judge> first;
+  Gate.@Nullable Pass<PortableQueries> first;
 
-  private final Seats seats;
+  private final StandbyPool pool;
 
   /** Null while a query runs there, and once it is lost. */
-  private @Nullable Seat seat;
+  private @Nullable StandbyConnection standbyConnection;
 
   private boolean isOver;
 
-  Stay(Seats seats) {
-    this.seats = seats;
+  Stay(StandbyPool pool) {
+    this.pool = pool;
   }
 
-  Seat takeSeat() {
-    Seat own = seat;
+  StandbyConnection takeSeat() {
+    StandbyConnection own = standbyConnection;
     if (own == null) {
       throw Refusals.because("it has ended the transaction, as in a conflict with recovery");
     }
-    seat = null;
+    standbyConnection = null;
     return own;
   }
 
   /** A query has ended there. */
-  void keep(Seat own, Gate.Pass<Judge> pass) {
+  void keep(StandbyConnection own, Gate.Pass<PortableQueries> pass) {
     first = first == null ? pass : first;
-    seat = own;
-    Seats.onLoss(
+    standbyConnection = own;
+    StandbyPool.onLoss(
         own,
         () -> {
-          seat = null;
-          seats.discard(own);
+          standbyConnection = null;
+          pool.discard(own);
         });
     if (isOver) {
       end();
@@ -44,13 +44,13 @@ final class Stay {
 
   void end() {
     isOver = true;
-    if (seat != null) {
-      Seat own = takeSeat();
+    if (standbyConnection != null) {
+      StandbyConnection own = takeSeat();
       own.connection.query(
           "ROLLBACK",
           outcome -> {
             own.connection.isRetired |= outcome.error() != null;
-            seats.giveBack(own);
+            pool.giveBack(own);
           });
     }
   }

@@ -12,17 +12,17 @@ import tidemark.core.ByteWriter;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
-import tidemark.gateway.effects.Portability;
-import tidemark.gateway.effects.PortabilityReader;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.passthrough.wire.Note;
+import tidemark.pgclient.effects.Portability;
+import tidemark.pgclient.effects.PortabilityReader;
 import tidemark.postgres.catalog.Dictionaries;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 
-/** Reads the standby's catalog, and holds its {@link Likeness} against the primary's. */
-final class Surveyor implements Surveys.Surveyor<Judge> {
+/** Reads the standby's catalog, and holds its {@link ServerTraits} against the primary's. */
+final class Surveyor implements Surveys.Surveyor<PortableQueries> {
   private static final long HOME_NANOS = 4 * Scheduler.SECONDS;
 
   private final Scheduler scheduler;
@@ -31,7 +31,7 @@ final class Surveyor implements Surveys.Surveyor<Judge> {
   private final List<Peer> homeNodes;
   private final PostgresUrl url;
   private final Executor worker;
-  private final Likeness likeness;
+  private final ServerTraits traits;
 
   /** It moves on to the next home node whenever one has not answered. */
   private int turn;
@@ -50,13 +50,13 @@ final class Surveyor implements Surveys.Surveyor<Judge> {
     this.homeNodes = homeNodes;
     this.url = url;
     worker = url.machine().newThreads("standby-survey", 1);
-    likeness = new Likeness(scheduler::nowNanos);
+    traits = new ServerTraits(scheduler::nowNanos);
     Network.Receiver answers = (_, message) -> onAnswer(new ByteReader(message));
-    networkThread.execute(() -> network.listen(Network.Service.LIKENESS, answers));
+    networkThread.execute(() -> network.listen(Network.Service.SERVER_TRAITS, answers));
   }
 
   @Override
-  public void survey(Gate.Era era, Reply<Judge> reply) {
+  public void survey(Gate.Era era, Reply<PortableQueries> reply) {
     Round round = new Round(era, reply);
     current = round;
     List<Peer> known = List.copyOf(homeNodes);
@@ -65,7 +65,7 @@ final class Surveyor implements Surveys.Surveyor<Judge> {
         () ->
             network.send(
                 home,
-                Network.Service.LIKENESS,
+                Network.Service.SERVER_TRAITS,
                 Network.Lane.REQUEST,
                 new ByteWriter().int64(round.number).toBytes()));
     scheduler.schedule(HOME_NANOS, () -> round.onPrimary(Map.of()));
@@ -84,16 +84,16 @@ final class Surveyor implements Surveys.Surveyor<Judge> {
         });
   }
 
-  private record Reading(Map<String, String> likeness, Fitness fitness, Portability portability) {}
+  private record Reading(Map<String, String> traits, Fitness fitness, Portability portability) {}
 
   private final class Round {
     final long number = scheduler.nowNanos();
     private final Gate.Era era;
-    private final Reply<Judge> reply;
+    private final Reply<PortableQueries> reply;
     private @Nullable Map<String, String> primary;
     private @Nullable Reading standby;
 
-    Round(Gate.Era era, Reply<Judge> reply) {
+    Round(Gate.Era era, Reply<PortableQueries> reply) {
       this.era = era;
       this.reply = reply;
     }
@@ -101,8 +101,8 @@ final class Surveyor implements Surveys.Surveyor<Judge> {
     /** On the worker. */
     void readStandby() {
       try (Link link = Link.openUnguarded(url, url.hosts().getFirst())) {
-        Map<String, String> own = likeness.read(link);
-        own.put(Likeness.TIMELINE, Long.toString(era.server().timeline()));
+        Map<String, String> own = traits.read(link);
+        own.put(ServerTraits.TIMELINE, Long.toString(era.server().timeline()));
         Reading read =
             new Reading(
                 own, Fitness.of(link), PortabilityReader.read(link, Dictionaries.areIn(own)));
@@ -123,7 +123,7 @@ final class Surveyor implements Surveys.Surveyor<Judge> {
         return;
       }
       primary = found;
-      if (era.primary().serverStart().equals(found.get(Likeness.START))) {
+      if (era.primary().serverStart().equals(found.get(ServerTraits.START))) {
         maybeEnd();
       } else {
         turn++;
@@ -136,8 +136,8 @@ final class Surveyor implements Surveys.Surveyor<Judge> {
         return;
       }
       try {
-        Seat.requireServer(era, standby.likeness.get(Likeness.START));
-        Likeness.requireEqual(standby.likeness, primary);
+        StandbyConnection.requireServer(era, standby.traits.get(ServerTraits.START));
+        ServerTraits.requireEqual(standby.traits, primary);
         standby.fitness.require(primary);
         standby.portability.requireOfUse();
       } catch (SqlException difference) {
@@ -145,7 +145,7 @@ final class Surveyor implements Surveys.Surveyor<Judge> {
         return;
       }
       current = null;
-      reply.succeed(new Judge(standby.portability));
+      reply.succeed(new PortableQueries(standby.portability));
     }
 
     private void fail(SqlException reason) {

@@ -11,11 +11,11 @@ import org.postgresql.jdbcurlresolver.PgPassParser;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
-import tidemark.gateway.connection.Dialler;
-import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.session.SessionSql;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.PostgresLogin;
+import tidemark.pgclient.connection.Dialler;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.session.SessionSql;
 import tidemark.postgres.catalog.Dictionaries;
 import tidemark.postgres.connect.PostgresUrl;
 

@@ -51,15 +51,15 @@ class LikenessTest {
     "unaccent.rules, ö.*, ö oe"
   })
   void anEditedDictionaryIsNoticed(String name, String line, String edited) throws Exception {
-    Likeness likeness = new Likeness(() -> 0);
-    Map<String, String> primary = read(likeness);
+    ServerTraits traits = new ServerTraits(() -> 0);
+    Map<String, String> primary = read(traits);
     Path file = files.resolve(name);
     Files.writeString(file, Files.readString(file).replaceAll("(?m)^" + line + "$", edited));
 
-    Map<String, String> standby = read(likeness);
+    Map<String, String> standby = read(traits);
 
     String reason =
-        assertThrows(SqlException.class, () -> Likeness.requireEqual(standby, primary))
+        assertThrows(SqlException.class, () -> ServerTraits.requireEqual(standby, primary))
             .getMessage();
     assertTrue(reason.contains("dictionary file " + name), reason);
   }
@@ -92,18 +92,18 @@ class LikenessTest {
 
   @Test
   void checksumsThatAnOrdinaryRoleCanHaveWrittenAreNotAskedFor() throws Exception {
-    assertTrue(Dictionaries.areIn(read(new Likeness(() -> 0))));
+    assertTrue(Dictionaries.areIn(read(new ServerTraits(() -> 0))));
     execute("CREATE ROLE clerk; ALTER SCHEMA tidemark_search OWNER TO clerk");
     try {
-      assertFalse(Dictionaries.areIn(read(new Likeness(() -> 0))));
+      assertFalse(Dictionaries.areIn(read(new ServerTraits(() -> 0))));
     } finally {
       execute("ALTER SCHEMA tidemark_search OWNER TO CURRENT_USER");
     }
   }
 
-  private static Map<String, String> read(Likeness likeness) throws SQLException {
+  private static Map<String, String> read(ServerTraits traits) throws SQLException {
     try (Link link = open(server)) {
-      return likeness.read(link);
+      return traits.read(link);
     }
   }
 

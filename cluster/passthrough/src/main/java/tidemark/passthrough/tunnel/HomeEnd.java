@@ -43,8 +43,8 @@ public final class HomeEnd implements Network.Receiver {
     }
 
     /** Takes what a caller knows, before any of its streams, and gives what it is to keep. */
-    default Bearings compare(long highestTs, List<String> failovers) {
-      return Bearings.NONE;
+    default ServerHistory compare(long highestTs, List<String> failovers) {
+      return ServerHistory.NONE;
     }
 
     /** Takes the record that a caller keeps, before all else that it says. */
@@ -166,7 +166,7 @@ public final class HomeEnd implements Network.Receiver {
       if (ping.servers() != null) {
         gateway.onRecord(ping.servers());
       }
-      Bearings bearings = gateway.compare(ping.highestTs(), ping.failovers());
+      ServerHistory bearings = gateway.compare(ping.highestTs(), ping.failovers());
       ping.givenUp().forEach(gateway::onGivenUp);
       nextStream = ping.nextStream();
       listed = Set.copyOf(ping.open());
@@ -197,7 +197,7 @@ public final class HomeEnd implements Network.Receiver {
                   .toList(),
               grants,
               missed(),
-              standsAside ? Bearings.NONE : bearings),
+              standsAside ? ServerHistory.NONE : bearings),
           ping.lane());
     }
 

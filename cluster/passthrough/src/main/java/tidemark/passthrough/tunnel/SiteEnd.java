@@ -12,6 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Promises;
 import tidemark.core.Scheduler;
 import tidemark.net.KnownServers;
 import tidemark.net.Network;
@@ -26,7 +27,7 @@ import tidemark.passthrough.wire.Note.Need;
  */
 public final class SiteEnd implements Network.Receiver {
   /** A gateway that is silent for this long loses its streams. */
-  public static final long GIVE_UP_NANOS = 4 * Scheduler.SECONDS;
+  public static final long GIVE_UP_NANOS = Promises.LAST_WAIT_NANOS;
 
   /** One that is silent for this long is given no new ones. */
   public static final long DOUBT_NANOS = 1_200 * Scheduler.MILLIS;
@@ -95,7 +96,7 @@ public final class SiteEnd implements Network.Receiver {
 
   private boolean isWanted;
   private KnownServers servers = KnownServers.ofCache(null);
-  private volatile Bearings bearings = Bearings.NONE;
+  private volatile ServerHistory bearings = ServerHistory.NONE;
 
   /**
    * Calls on nobody yet.
@@ -199,7 +200,7 @@ public final class SiteEnd implements Network.Receiver {
   }
 
   /** Those with the highest offset, of the gateways that answer. Any thread may ask. */
-  public Bearings bearings() {
+  public ServerHistory bearings() {
     return bearings;
   }
 
@@ -338,7 +339,7 @@ public final class SiteEnd implements Network.Receiver {
     private boolean isHindered;
     private double recentStreams;
     private List<Long> grants = List.of();
-    private Bearings told = Bearings.NONE;
+    private ServerHistory told = ServerHistory.NONE;
 
     Link(Peer gateway) {
       this.gateway = gateway;
@@ -481,7 +482,7 @@ public final class SiteEnd implements Network.Receiver {
             .map(links::get)
             .filter(Objects::nonNull)
             .forEach(other -> other.isMissed = true);
-        keep(isAdmitted ? pong.bearings() : Bearings.NONE);
+        keep(isAdmitted ? pong.bearings() : ServerHistory.NONE);
         if (epoch != pong.epoch()) {
           epoch = pong.epoch();
           joinedNanos = heardNanos;
@@ -503,14 +504,14 @@ public final class SiteEnd implements Network.Receiver {
       }
     }
 
-    private void keep(Bearings given) {
+    private void keep(ServerHistory given) {
       told = given;
       highestTs.accumulate(given.highestTs());
       bearings =
           links.values().stream()
               .filter(Link::isSound)
               .map(link -> link.told)
-              .max(Comparator.comparingLong(Bearings::offset))
+              .max(Comparator.comparingLong(ServerHistory::offset))
               .orElse(given);
     }
 

@@ -18,7 +18,7 @@ sealed interface TunnelMessage {
    * @param terms those of each open stream's {@link Permit}
    * @param overdue the open streams that can wait no longer
    * @param highestTs the highest that any home node has given the caller
-   * @param failovers what each home node last told it, in its {@link Bearings}
+   * @param failovers what each home node last told it, in its {@link ServerHistory}
    * @param givenUp the silent gateways whose streams it has just given up
    * @param servers the record that the caller keeps
    */
@@ -68,7 +68,7 @@ sealed interface TunnelMessage {
       List<Long> queued,
       List<Long> grants,
       List<String> missed,
-      Bearings bearings)
+      ServerHistory bearings)
       implements TunnelMessage {}
 
   /**
@@ -168,7 +168,7 @@ sealed interface TunnelMessage {
               in.list(ByteReader::varLong),
               in.list(ByteReader::varLong),
               in.list(ByteReader::string),
-              Bearings.readFrom(in));
+              ServerHistory.readFrom(in));
       case 's' ->
           new Segment(
               in.int64(),

@@ -12,12 +12,12 @@ import tidemark.core.ByteWriter;
  *
  * @param tables names those that have the rows as written.
  */
-public record Collisions(Doings tables) {
-  public static final Collisions NONE = new Collisions(Doings.NOTHING);
+public record Collisions(TransactionEffects tables) {
+  public static final Collisions NONE = new Collisions(TransactionEffects.NOTHING);
 
   /** With any row of these tables. Null stands for all. */
   public static Collisions in(@Nullable Set<String> tables) {
-    return new Collisions(new Doings(tables, List.of(), false));
+    return new Collisions(new TransactionEffects(tables, List.of(), false));
   }
 
   public boolean arePossible() {
@@ -29,6 +29,6 @@ public record Collisions(Doings tables) {
   }
 
   static Collisions readFrom(ByteReader in) {
-    return new Collisions(Doings.readFrom(in));
+    return new Collisions(TransactionEffects.readFrom(in));
   }
 }

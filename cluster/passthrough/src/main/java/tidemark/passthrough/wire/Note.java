@@ -237,7 +237,7 @@ public sealed interface Note {
    */
   record Settled(
       Coverage coverage,
-      Doings doings,
+      TransactionEffects doings,
       boolean isPinned,
       boolean hasTemporaries,
       boolean hasTemporarySchema,
@@ -256,7 +256,7 @@ public sealed interface Note {
    * @param token covers all that the transaction has seen or waited for
    * @param mayHaveCursors whether its code may have opened a portal
    */
-  record SoFar(long token, Doings doings, boolean mayHaveCursors) implements Note {}
+  record SoFar(long token, TransactionEffects doings, boolean mayHaveCursors) implements Note {}
 
   /** Comes before a notification or a commit that no {@link Settled} has covered. */
   record Covered(Coverage coverage) implements Note, Covering {}
@@ -559,7 +559,7 @@ public sealed interface Note {
       case 's' ->
           new Settled(
               Coverage.readFrom(in),
-              Doings.readFrom(in),
+              TransactionEffects.readFrom(in),
               in.bool(),
               in.bool(),
               in.bool(),
@@ -567,7 +567,7 @@ public sealed interface Note {
               in.int64(),
               Hidden.readFrom(in));
       case 'Y' -> new AskSoFar();
-      case 'y' -> new SoFar(in.varLong(), Doings.readFrom(in), in.bool());
+      case 'y' -> new SoFar(in.varLong(), TransactionEffects.readFrom(in), in.bool());
       case 'v' -> new Covered(Coverage.readFrom(in));
       case 'F' -> new Failed(Coverage.readFrom(in), Collisions.readFrom(in));
       case 'V' -> new Seen(Coverage.readFrom(in), in.varLong(), Collisions.readFrom(in));

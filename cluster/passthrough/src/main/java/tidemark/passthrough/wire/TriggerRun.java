@@ -8,14 +8,14 @@ import tidemark.core.ByteWriter;
  *
  * @param token covers all that it has read and written; 0 if there are no such triggers
  */
-public record TriggerRun(long token, Doings doings) {
-  public static final TriggerRun NONE = new TriggerRun(0, Doings.NOTHING);
+public record TriggerRun(long token, TransactionEffects doings) {
+  public static final TriggerRun NONE = new TriggerRun(0, TransactionEffects.NOTHING);
 
   void writeTo(ByteWriter out) {
     doings.writeTo(out.varLong(token));
   }
 
   static TriggerRun readFrom(ByteReader in) {
-    return new TriggerRun(in.varLong(), Doings.readFrom(in));
+    return new TriggerRun(in.varLong(), TransactionEffects.readFrom(in));
   }
 }

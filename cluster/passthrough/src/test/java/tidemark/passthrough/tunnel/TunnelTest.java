@@ -138,9 +138,9 @@ class TunnelTest {
       tunnel.speakFor(
           new HomeEnd.Gateway() {
             @Override
-            public Bearings compare(long highestTs, List<String> failovers) {
+            public ServerHistory compare(long highestTs, List<String> failovers) {
               issued.add(highestTs);
-              return Bearings.NONE;
+              return ServerHistory.NONE;
             }
           });
       return node;

@@ -26,7 +26,7 @@ import tidemark.sql.catalog.Table;
 import tidemark.sql.imprint.Targets;
 import tidemark.sql.plan.Refusal;
 import tidemark.sql.plan.Viewer;
-import tidemark.sql.planner.Proof;
+import tidemark.sql.planner.Equivalence;
 import tidemark.sql.syntax.Lexemes;
 import tidemark.sql.syntax.Mentions;
 import tidemark.sql.syntax.Mentions.Form;
@@ -65,7 +65,7 @@ public record Footprint(
     if (!origin.definitions().roles().containsKey(viewer.role())) {
       throw Refusal.because("the site does not know the role " + viewer.role() + " yet");
     }
-    Proof.requireUnalteredBuiltIns(origin.definitions());
+    Equivalence.requireUnalteredBuiltIns(origin.definitions());
     List<String> path = viewer.searchPath();
     if (path.contains("information_schema")) {
       throw Refusal.because("its search path has information_schema");
@@ -77,7 +77,7 @@ public record Footprint(
     }
     Walk walk = new Walk(catalog, origin.definitions());
     walk.call(Definitions.CASTS, _ -> true);
-    Proof.IMPLIED_OPERATORS.forEach(name -> walk.call(name, _ -> true));
+    Equivalence.IMPLIED_OPERATORS.forEach(name -> walk.call(name, _ -> true));
     Mentions mentions = walk.visit(sql, Form.STATEMENT, path);
     walk.steadiness.require();
     if (walk.readsCatalog || walk.steadiness.namesRelations()) {

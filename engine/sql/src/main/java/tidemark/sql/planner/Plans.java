@@ -140,7 +140,7 @@ public final class Plans {
    * that cannot be proved, with the reason as its message. Callers keep the verdict.
    */
   public Served serve(Shape shape, Viewer viewer) {
-    return new Proof(catalog, viewer).serve(shape, this::plan);
+    return new Equivalence(catalog, viewer).serve(shape, this::plan);
   }
 
   /** The shape whose plan inserts one line of a load, with a parameter for each field. */

@@ -8,10 +8,11 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.replication.LogSequenceNumber;
+import tidemark.core.Promises;
 import tidemark.core.Scheduler;
-import tidemark.gateway.effects.CatalogGraph;
-import tidemark.gateway.effects.Lookout;
-import tidemark.gateway.effects.Lookout.Look;
+import tidemark.pgclient.effects.CatalogGraph;
+import tidemark.pgclient.effects.GraphKeeper;
+import tidemark.pgclient.effects.GraphKeeper.Look;
 import tidemark.postgres.connect.Link;
 
 /**
@@ -27,13 +28,13 @@ public final class CatalogWatch {
   private static final long PERIOD_NANOS = Scheduler.SECONDS;
 
   /** A migration must hold for everyone within 2 s. */
-  private static final long LOOK_LASTS_NANOS = 1_500 * Scheduler.MILLIS;
+  private static final long LOOK_LASTS_NANOS = Promises.STALENESS_NANOS - 500 * Scheduler.MILLIS;
 
   private record Waiter(long sinceNanos, Consumer<@Nullable Look> then) {}
 
   private final Scheduler scheduler;
   private final Executor thread;
-  private final Lookout lookout;
+  private final GraphKeeper graphKeeper;
   private final long idleNanos;
   private final long restNanos;
   private final Consumer<String> complain;
@@ -66,13 +67,13 @@ public final class CatalogWatch {
   CatalogWatch(
       Scheduler scheduler,
       Executor thread,
-      Lookout lookout,
+      GraphKeeper graphKeeper,
       long idleNanos,
       long restNanos,
       Consumer<String> complain) {
     this.scheduler = scheduler;
     this.thread = thread;
-    this.lookout = lookout;
+    this.graphKeeper = graphKeeper;
     this.complain = complain;
     this.idleNanos = idleNanos;
     this.restNanos = restNanos;
@@ -140,7 +141,7 @@ public final class CatalogWatch {
   public void redial() {
     if (scheduler.nowNanos() >= nextRedialNanos) {
       nextRedialNanos = scheduler.nowNanos() + PATIENCE_NANOS;
-      thread.execute(lookout::close);
+      thread.execute(graphKeeper::close);
     }
   }
 
@@ -161,7 +162,7 @@ public final class CatalogWatch {
   private void lookOnThread() {
     Look look = null;
     try {
-      look = lookout.look();
+      look = graphKeeper.look();
     } catch (SQLException e) {
       scheduler.execute(() -> complain.accept("Cannot read the catalog: " + Link.describe(e)));
     } finally {
@@ -200,14 +201,14 @@ public final class CatalogWatch {
   }
 
   void close() {
-    lookout.close();
+    graphKeeper.close();
   }
 
   void tick() {
     long nowNanos = scheduler.nowNanos();
     if (served == null && lookedNanos != 0 && nowNanos - askedNanos > idleNanos) {
       lookedNanos = 0;
-      thread.execute(lookout::close);
+      thread.execute(graphKeeper::close);
     } else if (served == null
         && lookedNanos != 0
         && seenNanos == beganNanos

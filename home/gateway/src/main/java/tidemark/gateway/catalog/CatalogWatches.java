@@ -7,8 +7,8 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import tidemark.core.Scheduler;
-import tidemark.gateway.connection.GatewayThread;
-import tidemark.gateway.effects.Lookout;
+import tidemark.pgclient.connection.GatewayThread;
+import tidemark.pgclient.effects.GraphKeeper;
 import tidemark.postgres.catalog.NamePatterns;
 import tidemark.postgres.connect.PostgresUrl;
 
@@ -44,7 +44,8 @@ public final class CatalogWatches implements AutoCloseable {
     othersThread = scheduler.newWorker("pool-lookout-others");
     Executor thread = scheduler.newWorker("pool-lookout");
     mirrored =
-        new CatalogWatch(scheduler, thread, new Lookout(url, stateless), IDLE_NANOS, 0, complain);
+        new CatalogWatch(
+            scheduler, thread, new GraphKeeper(url, stateless), IDLE_NANOS, 0, complain);
     blind = watch(url.database());
     blind.rest(Long.MAX_VALUE);
   }
@@ -59,9 +60,9 @@ public final class CatalogWatches implements AutoCloseable {
   }
 
   private CatalogWatch watch(String database) {
-    Lookout lookout = new Lookout(url.ofDatabase(database), stateless);
+    GraphKeeper graphKeeper = new GraphKeeper(url.ofDatabase(database), stateless);
     return new CatalogWatch(
-        scheduler, othersThread, lookout, OTHERS_IDLE_NANOS, OTHERS_REST_NANOS, _ -> {});
+        scheduler, othersThread, graphKeeper, OTHERS_IDLE_NANOS, OTHERS_REST_NANOS, _ -> {});
   }
 
   /**

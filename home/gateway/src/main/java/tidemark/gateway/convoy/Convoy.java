@@ -7,14 +7,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.gateway.catalog.CatalogWatch;
-import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.effects.CatalogGraph;
-import tidemark.gateway.effects.Lookout;
 import tidemark.gateway.lending.Pool;
-import tidemark.gateway.session.HeldStatements;
-import tidemark.gateway.session.SessionSql;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.effects.CatalogGraph;
+import tidemark.pgclient.effects.GraphKeeper;
+import tidemark.pgclient.session.HeldStatements;
+import tidemark.pgclient.session.SessionSql;
 
 /**
  * Runs many sessions' reads on one connection, in one round trip and with one look. They share a
@@ -212,7 +212,7 @@ public final class Convoy implements ServerConnection.Listener {
     watch.look(look -> onChecked(look != null && vouches(look)));
   }
 
-  private boolean vouches(Lookout.Look look) {
+  private boolean vouches(GraphKeeper.Look look) {
     long seen = pool.tokens.of(look.server(), SessionSql.position(look.position()));
     token = Math.max(token, seen);
     return seen != 0

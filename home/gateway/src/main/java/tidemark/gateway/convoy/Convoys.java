@@ -9,15 +9,15 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
-import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.effects.CatalogGraph;
-import tidemark.gateway.effects.Consequences;
-import tidemark.gateway.effects.Effect;
-import tidemark.gateway.effects.Statement;
 import tidemark.gateway.lending.Pool;
 import tidemark.gateway.lending.ReadLimit;
-import tidemark.gateway.session.Residue;
 import tidemark.passthrough.wire.Note;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.effects.CatalogGraph;
+import tidemark.pgclient.effects.Consequences;
+import tidemark.pgclient.effects.Effect;
+import tidemark.pgclient.effects.Statement;
+import tidemark.pgclient.session.Residue;
 
 /** Decides which of the waiting reads go along with one that has been lent a connection. */
 public final class Convoys {

@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Scheduler;
-import tidemark.gateway.connection.Abandoned;
-import tidemark.gateway.connection.Abandoned.Count;
-import tidemark.gateway.connection.Abandoned.Sighting;
-import tidemark.gateway.effects.Lookout;
 import tidemark.gateway.lending.LockWaits.Wait;
+import tidemark.pgclient.connection.AbandonedProcesses;
+import tidemark.pgclient.connection.AbandonedProcesses.Count;
+import tidemark.pgclient.connection.AbandonedProcesses.Sighting;
+import tidemark.pgclient.effects.GraphKeeper;
 import tidemark.postgres.accord.Accord;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
@@ -26,7 +26,7 @@ import tidemark.postgres.connect.PostgresUrl;
  * the shortest sleep. The server's clock tells that, so neither the network nor a busy home counts.
  * It also finds those that wait for locks, and those that have been given up.
  */
-public final class DelayProbe implements Abandoned.Census, AutoCloseable {
+public final class DelayProbe implements AbandonedProcesses.Census, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DelayProbe.class);
 
   private static final String NAP_NANOS =
@@ -52,7 +52,7 @@ public final class DelayProbe implements Abandoned.Census, AutoCloseable {
         AND pid NOT IN (SELECT pid FROM pg_locks WHERE NOT granted) AS may_await_standby
       FROM pg_stat_activity WHERE pid = ANY (?)
       """
-          .formatted(Lookout.SERVER);
+          .formatted(GraphKeeper.SERVER);
 
   /** Without the right to see its state, a wait for a lock or a new transaction shows it busy. */
   private static final String MAY_BE_IDLE =

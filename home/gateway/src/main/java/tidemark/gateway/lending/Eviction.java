@@ -7,11 +7,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
-import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.connection.Termination;
-import tidemark.gateway.lending.Rosters.Entry;
-import tidemark.gateway.lending.Rosters.Roster;
+import tidemark.gateway.lending.PeerProcesses.Entry;
+import tidemark.gateway.lending.PeerProcesses.Roster;
 import tidemark.passthrough.wire.PostgresLogin;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.connection.Termination;
 
 /**
  * One try at ending a silent gateway's server processes. Home's own role may lack the right, but

@@ -5,16 +5,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
-import tidemark.gateway.effects.CatalogGraph;
-import tidemark.gateway.effects.Code;
-import tidemark.gateway.effects.Consequences;
-import tidemark.gateway.effects.Effect;
-import tidemark.gateway.effects.Statement;
-import tidemark.gateway.effects.Statements;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.Splitter;
+import tidemark.pgclient.effects.CatalogGraph;
+import tidemark.pgclient.effects.Code;
+import tidemark.pgclient.effects.Consequences;
+import tidemark.pgclient.effects.Effect;
+import tidemark.pgclient.effects.Statement;
+import tidemark.pgclient.effects.Statements;
 
 /**
  * What a session has at hand when it asks for a connection.

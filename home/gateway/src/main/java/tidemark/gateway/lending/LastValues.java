@@ -12,13 +12,13 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
-import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.effects.CatalogGraph;
-import tidemark.gateway.effects.Code;
-import tidemark.gateway.effects.Consequences;
-import tidemark.gateway.effects.Effect;
-import tidemark.gateway.session.SessionSql;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.effects.CatalogGraph;
+import tidemark.pgclient.effects.Code;
+import tidemark.pgclient.effects.Consequences;
+import tidemark.pgclient.effects.Effect;
+import tidemark.pgclient.session.SessionSql;
 
 /**
  * Carries {@code lastval()} between connections. It is read as a session loses its connection, and

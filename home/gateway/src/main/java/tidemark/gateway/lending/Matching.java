@@ -3,21 +3,21 @@ package tidemark.gateway.lending;
 import java.util.Comparator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tidemark.gateway.connection.ServerConnection;
 import tidemark.gateway.lending.Pool.Borrower;
-import tidemark.gateway.session.Residue;
-import tidemark.gateway.session.SessionState;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.session.Residue;
+import tidemark.pgclient.session.SessionState;
 
 /** Finds the connection that a borrower could have: an idle one, a new one, or one to replace. */
 public final class Matching {
   static final int MAX_DIALLING = 8;
 
   private final Pool pool;
-  private final Stock stock;
+  private final ConnectionStates stock;
 
-  Matching(Pool pool, Stock stock) {
+  Matching(Pool pool, ConnectionStates stock) {
     this.pool = pool;
     this.stock = stock;
   }
@@ -30,7 +30,7 @@ public final class Matching {
         || (pool.external.newestFor(login) == null
             && mayYetGetOne(borrower)
             && freeFor(borrower) == null)
-        || (pool.rebuffs.limitOn(login) != null
+        || (pool.backoff.limitOn(login) != null
             && spareFor(login) == null
             && freeFor(borrower) == null);
   }
@@ -62,7 +62,7 @@ public final class Matching {
   private boolean haveOthersTheirShare() {
     long pins = stock.pinned.count(each -> !pool.isMirrored(each.login));
     return stock.busyLogins().filter(login -> !pool.isMirrored(login)).count()
-        >= pool.allowance.besides((int) pins) + Math.max(1L, pool.allowance.size() / 2);
+        >= pool.quota.besides((int) pins) + Math.max(1L, pool.quota.size() / 2);
   }
 
   private boolean canDial() {
@@ -72,18 +72,18 @@ public final class Matching {
   boolean canDialFor(PostgresLogin login) {
     return canDial()
         && pool.external.newestFor(login) != null
-        && pool.rebuffs.limitOn(login) == null
+        && pool.backoff.limitOn(login) == null
         && !makesDo(login);
   }
 
   /** Whether a login has to wait for the connections that it has, if it has any. */
   private boolean makesDo(PostgresLogin login) {
-    return pool.rebuffs.isEasing(stock.dialling.size())
+    return pool.backoff.isEasing(stock.dialling.size())
         && stock.connectedLogins().anyMatch(each -> pool.external.areAlike(each, login));
   }
 
   boolean mayDial() {
-    return pool.rebuffs.isDialDue() && (pool.rebuffs.outage() == null || stock.dialling.isEmpty());
+    return pool.backoff.isDialDue() && (pool.backoff.outage() == null || stock.dialling.isEmpty());
   }
 
   /** The session's last connection, or else the one that is least likely to be missed. */
@@ -166,7 +166,7 @@ public final class Matching {
 
   @Nullable ServerConnection spareFor(PostgresLogin login) {
     return stock
-        .idleUnder(pool.rebuffs.limitOn(login))
+        .idleUnder(pool.backoff.limitOn(login))
         .filter(each -> each.reservedNanos <= pool.scheduler.nowNanos())
         .min(
             Comparator.comparing(

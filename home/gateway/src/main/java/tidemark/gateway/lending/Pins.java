@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tidemark.core.Scheduler;
-import tidemark.gateway.connection.ServerConnection;
+import tidemark.pgclient.connection.ServerConnection;
 
 /**
  * The connections that stay with their sessions between transactions, and which of those sessions

@@ -17,24 +17,24 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.gateway.catalog.CatalogWatch;
 import tidemark.gateway.catalog.CatalogWatches;
-import tidemark.gateway.connection.Abandoned;
-import tidemark.gateway.connection.Dialler;
-import tidemark.gateway.connection.GatewayThread;
-import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.effects.Statements;
-import tidemark.gateway.passwords.ConnectionLimit;
-import tidemark.gateway.passwords.ExternalLogins;
-import tidemark.gateway.passwords.Tickets;
-import tidemark.gateway.session.Residue;
-import tidemark.gateway.session.SessionState;
+import tidemark.gateway.tokens.OtherClusterWatch;
 import tidemark.gateway.tokens.SealRequests;
-import tidemark.gateway.tokens.Sightings;
 import tidemark.gateway.tokens.Timeline;
 import tidemark.gateway.tokens.Tokens;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Hidden;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
+import tidemark.pgclient.connection.AbandonedProcesses;
+import tidemark.pgclient.connection.Dialler;
+import tidemark.pgclient.connection.GatewayThread;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.effects.Statements;
+import tidemark.pgclient.passwords.ConnectionLimit;
+import tidemark.pgclient.passwords.ExternalLogins;
+import tidemark.pgclient.passwords.Tickets;
+import tidemark.pgclient.session.Residue;
+import tidemark.pgclient.session.SessionState;
 import tidemark.postgres.accord.Offsets;
 import tidemark.postgres.connect.Positions;
 import tidemark.postgres.connect.PostgresUrl;
@@ -85,11 +85,11 @@ public final class Pool {
   public final Timeline timeline;
   public final Positions positions;
   public final Tokens tokens;
-  public final Sightings sightings;
+  public final OtherClusterWatch otherClusters;
   public final CatalogWatches watches;
   public final ExternalLogins external = new ExternalLogins();
   public final Tickets tickets;
-  public final Allowance allowance;
+  public final ConnectionQuota quota;
   public final Reservations reservations;
   public final SealRequests seals;
 
@@ -99,13 +99,13 @@ public final class Pool {
   public final Shedding shedding;
   public final Retirement retirement;
   public final Matching matching;
-  public final Stock stock;
-  public final Abandoned abandoned;
-  public final Doubts doubts;
+  public final ConnectionStates stock;
+  public final AbandonedProcesses abandoned;
+  public final WritesInDoubt doubts;
   public final StoppedProcesses stopped;
-  private final Calls calls;
+  private final ConnectAttempts attempts;
   final LockWaits lockWaits;
-  final Rebuffs rebuffs;
+  final ConnectBackoff backoff;
   final ReadLimit readLimit;
 
   private final String database;
@@ -129,7 +129,7 @@ public final class Pool {
       Tickets tickets,
       Timeline timeline,
       Offsets offsets,
-      Allowance allowance,
+      ConnectionQuota quota,
       ReadLimit readLimit,
       DelayProbe probe,
       PostgresUrl url,
@@ -141,26 +141,26 @@ public final class Pool {
     this.timeline = timeline;
     positions = new Positions(url);
     tokens = new Tokens(scheduler, timeline, offsets, positions::padTo);
-    sightings = new Sightings(offsets, url);
+    otherClusters = new OtherClusterWatch(offsets, url);
     this.readLimit = readLimit;
     database = url.database();
     random = url.machine().random();
-    this.allowance = allowance;
-    reservations = new Reservations(allowance::size);
+    this.quota = quota;
+    reservations = new Reservations(quota::size);
     seals = new SealRequests(scheduler, timeline);
-    rebuffs = new Rebuffs(scheduler::nowNanos);
+    backoff = new ConnectBackoff(scheduler::nowNanos);
     watches = new CatalogWatches(scheduler, url, settings.stateless(), this::complain);
 
-    lockWaits = new LockWaits(probe::findLockWaits, allowance::size, scheduler::nowNanos);
-    stock = new Stock(allowance, lockWaits);
-    abandoned = new Abandoned(scheduler, dialler, probe);
-    doubts = new Doubts(scheduler, abandoned::onAwaited);
+    lockWaits = new LockWaits(probe::findLockWaits, quota::size, scheduler::nowNanos);
+    stock = new ConnectionStates(quota, lockWaits);
+    abandoned = new AbandonedProcesses(scheduler, dialler, probe);
+    doubts = new WritesInDoubt(scheduler, abandoned::onAwaited);
     stopped = new StoppedProcesses(this, probe);
     matching = new Matching(this, stock);
-    calls = new Calls(this, stock);
+    attempts = new ConnectAttempts(this, stock);
     shedding = new Shedding(this, stock, matching, metrics);
     retirement = new Retirement(this, stock, matching, metrics);
-    queue = new WaitQueue<>(scheduler, readLimit, allowance::size, stock::held, allowance::besides);
+    queue = new WaitQueue<>(scheduler, readLimit, quota::size, stock::held, quota::besides);
     metrics.gauge(
         "tidemark_pool_read_limit",
         "Reads that PostgreSQL has room to run at once",
@@ -172,7 +172,7 @@ public final class Pool {
         "tidemark_pool_pinned", "Lent connections that hold a session's state", stock.pinned::size);
     metrics.gauge(
         "tidemark_pool_lock_waits", "Lent connections that wait for a lock", lockWaits::count);
-    metrics.gauge("tidemark_pool_size", "This node's share of the connections", allowance::size);
+    metrics.gauge("tidemark_pool_size", "This node's share of the connections", quota::size);
     metrics.gauge("tidemark_pool_waiting", "Sessions that wait for a connection", queue::size);
     loans = metrics.counter("tidemark_pool_loans_total", "Times that a session took a connection");
     longWaits =
@@ -223,7 +223,7 @@ public final class Pool {
   public int topicOf(FirstMessages firstMessages, PostgresLogin login) {
     return firstMessages.topic(statements, watches.mirrored.graph())
         + (isMirrored(login) ? 0 : login.database().hashCode())
-        + (external.has(login) || rebuffs.remembers(ConnectionLimit.ofRole(login))
+        + (external.has(login) || backoff.remembers(ConnectionLimit.ofRole(login))
             ? login.user().hashCode()
             : 0);
   }
@@ -241,7 +241,7 @@ public final class Pool {
 
   public void withdraw(Borrower borrower) {
     queue.remove(borrower);
-    Stock.Call call = stock.dialling.remove(borrower);
+    ConnectionStates.Call call = stock.dialling.remove(borrower);
     end(call == null ? null : call.line());
   }
 
@@ -320,7 +320,7 @@ public final class Pool {
 
   private void onDiscarded(ServerConnection connection) {
     if (stock.pinned.onGone(connection)) {
-      rebuffs.onRoomMadeBy(connection.login);
+      backoff.onRoomMadeBy(connection.login);
     }
     onGone();
   }
@@ -380,7 +380,7 @@ public final class Pool {
         next.refuse(new SqlException("28000", "the session's password has expired: connect again"));
       } else if (matching.canDialFor(next.opening().login())) {
         stock.count++;
-        calls.dial(next, Runnable::run);
+        attempts.dial(next, Runnable::run);
       } else if (!serveOutOfTurn(true)
           && !(queue.hasWaitedLong(next) && replaceOneFor(next))
           && !serveOutOfTurn(false)
@@ -430,7 +430,7 @@ public final class Pool {
     if (residue != null
         && residue.hasFixedTypes()
         && !connection.isLastOf(borrower.state().session)) {
-      calls.dial(borrower, replace -> calls.vet(connection, borrower, replace));
+      attempts.dial(borrower, replace -> attempts.vet(connection, borrower, replace));
     } else {
       queue.remove(borrower);
       lend(connection, borrower);
@@ -454,7 +454,7 @@ public final class Pool {
     }
     if (spare != null && matching.mayDial()) {
       stock.idle.remove(spare);
-      calls.dial(borrower, replace -> lastValues.saveAndLeave(spare, replace));
+      attempts.dial(borrower, replace -> lastValues.saveAndLeave(spare, replace));
       return true;
     }
     // PostgreSQL is full. One connection at a time is given up, for the next try.
@@ -493,7 +493,7 @@ public final class Pool {
   }
 
   private void tick() {
-    rebuffs.forgetOld();
+    backoff.forgetOld();
     reportDemand();
     retirement.maybeGiveRoom();
     watches.tick(
@@ -516,7 +516,7 @@ public final class Pool {
   private void reportDemand() {
     long nowNanos = scheduler.nowNanos();
     int unshared = (int) stock.idle.stream().filter(ServerConnection::isPrivate).count();
-    allowance.update(
+    quota.update(
         stock.count,
         stock.lent.size() + unshared + stock.dialling.size() + queue.size(),
         stock.held(),
@@ -525,7 +525,7 @@ public final class Pool {
                 .filter(it -> nowNanos - it.lentNanos > LONG_LOAN_NANOS)
                 .count(),
         (int) stock.idle.stream().filter(Matching::isMissed).count(),
-        rebuffs.isAskingOthers());
+        backoff.isAskingOthers());
   }
 
   public static SqlException cancelled(String cause) {

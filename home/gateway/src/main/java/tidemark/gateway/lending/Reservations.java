@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntSupplier;
 import tidemark.core.Scheduler;
-import tidemark.gateway.connection.ServerConnection;
+import tidemark.pgclient.connection.ServerConnection;
 
 /** Keeps a connection for a moment for a session that may come back to ask for its new id. */
 public final class Reservations {

@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
 import tidemark.gateway.catalog.CatalogWatches;
-import tidemark.gateway.connection.ServerConnection;
 import tidemark.gateway.lending.Pool.Borrower;
-import tidemark.gateway.passwords.ConnectionLimit;
-import tidemark.gateway.session.FixedAtLogin;
-import tidemark.gateway.session.Residue;
 import tidemark.passthrough.wire.PostgresLogin;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.passwords.ConnectionLimit;
+import tidemark.pgclient.session.FixedAtLogin;
+import tidemark.pgclient.session.Residue;
 import tidemark.postgres.admin.Restores;
 
 /** Closes the connections that are outdated or long idle, or whose room others need. */
@@ -28,11 +28,11 @@ public final class Retirement {
   private static final long MAX_PRIVATE_IDLE_NANOS = 3_600 * Scheduler.SECONDS;
 
   private final Pool pool;
-  private final Stock stock;
+  private final ConnectionStates stock;
   private final Matching matching;
   private final LongAdder endedPins;
 
-  Retirement(Pool pool, Stock stock, Matching matching, Metrics metrics) {
+  Retirement(Pool pool, ConnectionStates stock, Matching matching, Metrics metrics) {
     this.pool = pool;
     this.stock = stock;
     this.matching = matching;
@@ -44,7 +44,7 @@ public final class Retirement {
   /** Ends a pinned session if a borrower has waited long for the room that such ones take. */
   void maybeMakeRoom(Borrower borrower) {
     PostgresLogin login = borrower.opening().login();
-    ConnectionLimit limit = pool.rebuffs.limitOn(login);
+    ConnectionLimit limit = pool.backoff.limitOn(login);
     boolean lacksShare = limit == null && matching.isBeyondOthersShare(login);
     boolean lacksRoom =
         lacksShare
@@ -52,8 +52,8 @@ public final class Retirement {
             || (!matching.canDialFor(login) && matching.spareFor(login) == null);
     // The room that an ended session leaves is of no use until a connection can be made in it.
     if (!lacksRoom
-        || pool.rebuffs.outage() != null
-        || pool.allowance.mayGrow()
+        || pool.backoff.outage() != null
+        || pool.quota.mayGrow()
         || stock.dialling.size() >= Matching.MAX_DIALLING
         || pool.lockWaits.holdsBack(borrower.topic())
         || (limit == null && !lacksShare && matching.holdsBack(borrower))) {
@@ -63,7 +63,7 @@ public final class Retirement {
         lacksShare ? each -> !pool.isMirrored(each) : countedBy(limit);
     long pins = stock.pinned.count(each -> isRival.test(each.login));
     long shared = stock.connectedLogins().filter(isRival).count() - pins;
-    long beyondSize = limit == null && matching.mayDial() ? pool.allowance.besides((int) pins) : 0;
+    long beyondSize = limit == null && matching.mayDial() ? pool.quota.besides((int) pins) : 0;
     if (Pins.isDue(
         pool.scheduler.nowNanos() - pool.queue.sinceNanos(borrower), pins - beyondSize, shared)) {
       endPinOf(isRival);
@@ -202,9 +202,7 @@ public final class Retirement {
 
   /** A busy gateway has none idle to give up, so it gives a third of the others as they end. */
   void maybeGiveRoom() {
-    if (pool.allowance.isAnotherTurnedAway()
-        && stock.lent.size() > 1
-        && pool.rebuffs.tryToGiveRoom()) {
+    if (pool.quota.isAnotherTurnedAway() && stock.lent.size() > 1 && pool.backoff.tryToGiveRoom()) {
       stock.lent.keySet().stream()
           .filter(each -> !stock.pinned.contains(each) && isDispensable(each))
           .toList()
@@ -233,8 +231,8 @@ public final class Retirement {
     for (ServerConnection each :
         stock.idle.stream().sorted(Comparator.comparing(Matching::isMissed)).toList()) {
       boolean isSurplus =
-          stock.idle.size() + stock.lent.size() > pool.allowance.size() + stock.beyondSize()
-              && (!each.isPrivate() || !(pool.allowance.isAlone() || pool.allowance.mayGrow()))
+          stock.idle.size() + stock.lent.size() > pool.quota.size() + stock.beyondSize()
+              && (!each.isPrivate() || !(pool.quota.isAlone() || pool.quota.mayGrow()))
               && nowNanos - each.reservedNanos > 0;
       if (isSurplus || nowNanos - each.releasedNanos > maxIdleNanos(each)) {
         pool.closeIdle(each);
@@ -252,7 +250,7 @@ public final class Retirement {
   }
 
   private long maxIdleNanos(ServerConnection connection) {
-    if (pool.allowance.isAnotherTurnedAway() && isDispensable(connection)) {
+    if (pool.quota.isAnotherTurnedAway() && isDispensable(connection)) {
       return 0;
     }
     if (!pool.isMirrored(connection.login)) {

@@ -6,17 +6,17 @@ import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import tidemark.core.Metrics;
 import tidemark.core.SqlException;
-import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.effects.Lookout;
 import tidemark.gateway.lending.Pool.Borrower;
 import tidemark.passthrough.wire.Note;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.effects.GraphKeeper;
 
 /** Judges whether those who wait can still hope for a connection, and refuses the others. */
 public final class Shedding {
   private static final long MAX_WAITING_BYTES = 128 << 20;
 
   private final Pool pool;
-  private final Stock stock;
+  private final ConnectionStates stock;
   private final Matching matching;
   private final LongAdder shedCount;
 
@@ -25,7 +25,7 @@ public final class Shedding {
 
   private long progressNanos;
 
-  Shedding(Pool pool, Stock stock, Matching matching, Metrics metrics) {
+  Shedding(Pool pool, ConnectionStates stock, Matching matching, Metrics metrics) {
     this.pool = pool;
     this.stock = stock;
     this.matching = matching;
@@ -58,7 +58,7 @@ public final class Shedding {
 
   /** What is to be expected of the connections for which a borrower waits. */
   public WaitQueue.Outlook outlookOf(Borrower borrower) {
-    if (pool.rebuffs.outage() != null) {
+    if (pool.backoff.outage() != null) {
       return WaitQueue.Outlook.NO_PRIMARY;
     }
     boolean isMoving =
@@ -73,7 +73,7 @@ public final class Shedding {
   void shedOverdue() {
     long nowNanos = pool.scheduler.nowNanos();
     progress.values().removeIf(nanos -> nowNanos - nanos > WaitQueue.MAX_WAIT_NANOS);
-    Lookout.Look look = pool.watches.mirrored.lastLook();
+    GraphKeeper.Look look = pool.watches.mirrored.lastLook();
     if (look != null) {
       pool.readLimit.onServer(look.server());
     }
@@ -105,12 +105,12 @@ public final class Shedding {
   public SqlException tooLate() {
     return Pool.notSent(
         Objects.requireNonNullElse(
-            pool.rebuffs.outage(),
+            pool.backoff.outage(),
             "it has waited too long, first for home and then for a connection"));
   }
 
   private String whyNotServed(Borrower borrower) {
-    String cause = pool.rebuffs.outage();
+    String cause = pool.backoff.outage();
     if (cause != null) {
       return cause;
     }
@@ -122,9 +122,7 @@ public final class Shedding {
       return "all connections that its database or its password allows are in use";
     }
     return borrower.need() == Note.Need.WRITE
-        ? "all connections to PostgreSQL are in use (this home node has "
-            + pool.allowance.size()
-            + ")"
+        ? "all connections to PostgreSQL are in use (this home node has " + pool.quota.size() + ")"
         : "PostgreSQL has no room for more reads";
   }
 }

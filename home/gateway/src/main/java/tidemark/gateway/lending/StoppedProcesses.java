@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
-import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.connection.Termination;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.connection.Termination;
 
 /**
  * Finds out whether an overdue statement lies unread in the socket of a process that is stopped.

@@ -14,6 +14,7 @@ import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Promises;
 import tidemark.core.Scheduler;
 import tidemark.net.FairRate;
 import tidemark.net.Peer;
@@ -35,13 +36,13 @@ import tidemark.passthrough.wire.Note.Need;
  */
 public final class WaitQueue<T extends WaitQueue.Waiter> {
   /** For a read, and for a write while no connection comes any nearer to being free. */
-  static final long MAX_WAIT_NANOS = 3 * Scheduler.SECONDS;
+  static final long MAX_WAIT_NANOS = Promises.ANSWER_NANOS - 2 * Scheduler.SECONDS;
 
   /** For a write, while the queue moves. */
   static final long MAX_TURN_NANOS = 60 * Scheduler.SECONDS;
 
   /** The site gives notice before this, in time for its answer. */
-  private static final long MAX_OUTAGE_NANOS = 4 * Scheduler.SECONDS;
+  private static final long MAX_OUTAGE_NANOS = Promises.LAST_WAIT_NANOS;
 
   /** Whoever has waited this long counts as a write, so that writes cannot starve the rest. */
   private static final long OVERDUE_NANOS = Scheduler.SECONDS;

@@ -13,18 +13,18 @@ import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.gateway.connection.ServerConnection;
 import tidemark.gateway.lending.Pool;
-import tidemark.gateway.passwords.Authentication;
-import tidemark.gateway.passwords.ConnectionLimit;
-import tidemark.gateway.session.FixedAtLogin;
-import tidemark.gateway.session.SessionSql;
-import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
+import tidemark.passthrough.wire.TransactionEffects;
 import tidemark.passthrough.wire.TriggerRun;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.passwords.Authentication;
+import tidemark.pgclient.passwords.ConnectionLimit;
+import tidemark.pgclient.session.FixedAtLogin;
+import tidemark.pgclient.session.SessionSql;
 
 /**
  * Tries logins on PostgreSQL itself, which is the only way to check a password without the right to
@@ -298,7 +298,7 @@ public final class LoginChecks {
           then,
           rows -> {
             connection.loginPosition = SessionSql.position(rows.getFirst().getFirst());
-            pool.sightings.maybeTake(
+            pool.otherClusters.maybeTake(
                 connection, connection.residue().server, () -> then.succeed(profile));
           });
     }
@@ -311,8 +311,8 @@ public final class LoginChecks {
       if (!profile.hasLoginTriggers() || !profile.isMirrored()) {
         admit.accept(TriggerRun.NONE);
       } else {
-        Doings doings =
-            new Doings(
+        TransactionEffects doings =
+            new TransactionEffects(
                 Profiles.consequencesOfLogin(pool.watches.mirrored.graph()).written(),
                 List.of(),
                 false);
@@ -353,7 +353,7 @@ public final class LoginChecks {
       } else if (before != null && !before.start.profile.startsAlike(start.profile)) {
         pool.retirement.renew(login, start.fixedAtLogin);
       }
-      pool.allowance.learn(start.profile);
+      pool.quota.learn(start.profile);
       finish(admitted(now));
     }
 

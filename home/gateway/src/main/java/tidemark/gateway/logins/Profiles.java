@@ -12,20 +12,20 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
-import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.effects.CatalogGraph;
-import tidemark.gateway.effects.Code;
-import tidemark.gateway.effects.Consequences;
-import tidemark.gateway.effects.Effect;
-import tidemark.gateway.effects.Lookout;
 import tidemark.gateway.lending.Pool;
-import tidemark.gateway.session.FixedAtLogin;
-import tidemark.gateway.session.Holdings;
-import tidemark.gateway.session.Residue;
-import tidemark.gateway.session.SessionSql;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.effects.CatalogGraph;
+import tidemark.pgclient.effects.Code;
+import tidemark.pgclient.effects.Consequences;
+import tidemark.pgclient.effects.Effect;
+import tidemark.pgclient.effects.GraphKeeper;
+import tidemark.pgclient.session.FixedAtLogin;
+import tidemark.pgclient.session.Holdings;
+import tidemark.pgclient.session.Residue;
+import tidemark.pgclient.session.SessionSql;
 
 /** Asks a new connection how PostgreSQL has started it. */
 public final class Profiles {
@@ -128,7 +128,7 @@ public final class Profiles {
               SessionSql.IS_UNLISTED,
               Profile.TAKEN_PREFIXES,
               SERVER,
-              Lookout.SERVER,
+              GraphKeeper.SERVER,
               CAN_CHECK_CLIENT,
               Profile.ROLE_ID,
               SessionSql.ROLE_ID,

@@ -8,8 +8,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import tidemark.gateway.session.SessionSql;
 import tidemark.passthrough.wire.Profile;
+import tidemark.pgclient.session.SessionSql;
 
 /** One reading of a new connection's settings by {@link Profiles}, sorted by their origins. */
 final class StartingSettings {

@@ -11,8 +11,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import tidemark.gateway.session.SessionSql;
 import tidemark.passthrough.wire.StaleRows;
+import tidemark.pgclient.session.SessionSql;
 
 /**
  * One reading of how many rows a connection has changed in some tables. PostgreSQL's counters go on

@@ -17,8 +17,8 @@ import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tidemark.gateway.session.SessionSql;
 import tidemark.passthrough.wire.StaleRows;
+import tidemark.pgclient.session.SessionSql;
 
 /**
  * Finds out whether a statement has changed any of some stale rows. It looks only into the tables

@@ -5,12 +5,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
-import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.effects.Effect;
 import tidemark.gateway.lending.Pool;
-import tidemark.gateway.session.HeldStatements;
 import tidemark.gateway.verdict.Transcript;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.effects.Effect;
+import tidemark.pgclient.session.HeldStatements;
 
 /**
  * Learns the id of a transaction in the same packet as its commit, so that the site can find that
@@ -101,9 +101,10 @@ final class CommitId {
   }
 
   private boolean isWorthAsking() {
-    Course.Standing standing = exchange.course.standing();
+    PredictedStatus.Standing standing = exchange.predicted.standing();
     if (!hasRunQuery
-        || (standing != Course.Standing.IMPLICIT && standing != Course.Standing.BLOCK)
+        || (standing != PredictedStatus.Standing.IMPLICIT
+            && standing != PredictedStatus.Standing.BLOCK)
         || exchange.hasFailed()
         || pool.hidesXids
         || !pool.isMirrored(connection.login)

@@ -3,11 +3,11 @@ package tidemark.gateway.protocol;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.effects.Effect;
-import tidemark.gateway.effects.Statement;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.effects.Effect;
+import tidemark.pgclient.effects.Statement;
 
 /**
  * Says which of a session's messages have to wait, so that a write runs, is probed and has been
@@ -20,13 +20,13 @@ final class CommitPath {
 
   private final ServerConnection connection;
   private final Exchange exchange;
-  private final Course course;
+  private final PredictedStatus predicted;
   private final Probe probe;
 
   CommitPath(ServerConnection connection, Exchange exchange) {
     this.connection = connection;
     this.exchange = exchange;
-    course = exchange.course;
+    predicted = exchange.predicted;
     probe = exchange.probe;
   }
 
@@ -35,7 +35,7 @@ final class CommitPath {
     return !request.isLast()
         || probe.expectsTables()
         || probe.owesTriggers()
-        || exchange.proving.presumesLoneQuery()
+        || exchange.checks.presumesLoneQuery()
         || exchange.transaction.transcript().mayWrite(request);
   }
 
@@ -43,7 +43,7 @@ final class CommitPath {
   @Nullable Script scriptOf(FramedMessage request) {
     // PostgreSQL's versions differ on whether it commits what has been executed before it.
     if (!request.isLast()
-        || (exchange.group.portals() == Group.Portals.CLIENTS && !course.isInBlock())) {
+        || (exchange.group.portals() == Group.Portals.CLIENTS && !predicted.isInBlock())) {
       return null;
     }
     if (request.type() == 'F') {
@@ -75,7 +75,7 @@ final class CommitPath {
       return false;
     }
     Script.Piece first = pieces.getFirst();
-    boolean commits = pieces.size() > 1 || !first.leavesBlock(course.isInBlock());
+    boolean commits = pieces.size() > 1 || !first.leavesBlock(predicted.isInBlock());
     return probe.isExpecting()
         || (probe.owesTriggers() && pieces.stream().anyMatch(piece -> piece.first().commits()))
         || (commits && pieces.stream().anyMatch(Script.Piece::mayWrite));
@@ -87,20 +87,21 @@ final class CommitPath {
       return false;
     }
     char type = message.type();
-    if (type == 'S' ? !course.isInBlock() : type == 'E' && course.verbOf(message).commits()) {
+    if (type == 'S' ? !predicted.isInBlock() : type == 'E' && predicted.verbOf(message).commits()) {
       return holdsBackCommit(message);
     }
     if ((type != 'B' && type != 'E') || Group.isOurs(FramedMessage.string(message.body()))) {
       return false;
     }
-    Verb verb = course.verbOf(message);
+    Verb verb = predicted.verbOf(message);
     if (type == 'E') {
-      return !probe.isReady(course.approachTo(verb))
-          || (verb == Verb.PROCEDURE && !course.isInBlock() && probe.weighsProcedure());
+      return !probe.isReady(predicted.approachTo(verb))
+          || (verb == Verb.PROCEDURE && !predicted.isInBlock() && probe.weighsProcedure());
     }
     // No transaction of ours could come between the Bind and the Execute.
     Note.Suspects ahead =
-        course.standing() == Course.Standing.NONE && course.approachTo(verb) == Probe.Approach.APART
+        predicted.standing() == PredictedStatus.Standing.NONE
+                && predicted.approachTo(verb) == Probe.Approach.APART
             ? suspectsAhead()
             : null;
     return ahead != null && probe.measuresAhead(ahead);

@@ -10,18 +10,18 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
-import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.effects.Code;
-import tidemark.gateway.effects.Effect;
-import tidemark.gateway.effects.Lookout;
 import tidemark.gateway.lending.Pool;
-import tidemark.gateway.session.Restoration;
-import tidemark.gateway.session.SessionState;
-import tidemark.gateway.verdict.InterimProof;
+import tidemark.gateway.verdict.InterimReview;
 import tidemark.gateway.verdict.Review;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.effects.Code;
+import tidemark.pgclient.effects.Effect;
+import tidemark.pgclient.effects.GraphKeeper;
+import tidemark.pgclient.session.Restoration;
+import tidemark.pgclient.session.SessionState;
 
 /**
  * A session's messages on one connection. PostgreSQL is given one group at a time, up to a Sync or
@@ -29,12 +29,13 @@ import tidemark.passthrough.wire.Note;
  * may follow without the session noticing. That wait is a round trip inside the home site.
  *
  * <p>A write goes through four states: it runs, the {@link Probe} asks what it has changed, its
- * commit is held until all has been answered and {@link Proving} is content, and then it commits.
- * An extended query has its commit as a message of its own already, and a {@link HeldQuery} gives a
- * simple one the same.
+ * commit is held until all has been answered and {@link CommitChecks} is content, and then it
+ * commits. An extended query has its commit as a message of its own already, and a {@link
+ * HeldQuery} gives a simple one the same.
  *
- * <p>Its other state is that of the {@link Group} at hand, of its {@link Errands}, of a {@link
- * Hurry}, of the {@link Transaction} and of a {@link Copy}. Each of those gives its moves.
+ * <p>Its other state is that of the {@link Group} at hand, of its {@link InternalTasks}, of a
+ * {@link TimeoutOverride}, of the {@link Transaction} and of a {@link Copy}. Each of those gives
+ * its moves.
  */
 final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** That there is no row is as much of a finding as a row. */
@@ -112,9 +113,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   final Owner owner;
   private final Preparations preparations;
   private final Clearances clearances;
-  final Course course = new Course();
+  final PredictedStatus predicted = new PredictedStatus();
   private final Cancel cancel;
-  private final Vigil vigil;
+  private final ReplyWatchdog watchdog;
   private final Awaited<Sent> awaited = new Awaited<>(_ -> {});
 
   /** Whether nothing more is sent until all has been answered. */
@@ -123,9 +124,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** Whether a Flush of the client's has followed all the requests. */
   private boolean isFlushed;
 
-  final Errands errands = new Errands();
-  private final Hurry hurry;
-  final Proving proving;
+  final InternalTasks tasks = new InternalTasks();
+  private final TimeoutOverride timeoutOverride;
+  final CommitChecks checks;
   final Probe probe;
   final CommitId commitId;
   private final CommitPath commitPath;
@@ -154,8 +155,8 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       SessionState state,
       String site,
       Owner owner,
-      Hurry hurry) {
-    this.hurry = hurry;
+      TimeoutOverride timeoutOverride) {
+    this.timeoutOverride = timeoutOverride;
     this.pool = pool;
     this.connection = connection;
     this.state = state;
@@ -164,9 +165,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     preparations = new Preparations(pool, connection, state, this);
     clearances = new Clearances(connection, this, state.applicationName);
     cancel = new Cancel(pool.scheduler, this::requestCancel);
-    vigil = new Vigil(pool.scheduler, pool.stopped.watch(connection));
+    watchdog = new ReplyWatchdog(pool.scheduler, pool.stopped.watch(connection));
     transaction = new Transaction(pool, connection, state);
-    proving = new Proving(pool, connection, this, clearances);
+    checks = new CommitChecks(pool, connection, this, clearances);
     probe = new Probe(pool, connection, site, this);
     commitId = new CommitId(pool, connection, this);
     commitPath = new CommitPath(connection, this);
@@ -178,7 +179,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   boolean isBusy() {
-    return !awaited.isEmpty() || !errands.isEmpty() || probe.isUnderWay() || heldQuery != null;
+    return !awaited.isEmpty() || !tasks.isEmpty() || probe.isUnderWay() || heldQuery != null;
   }
 
   boolean isRunning() {
@@ -187,10 +188,10 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   /** Call it only between the session's messages, since PostgreSQL waits for the rest of one. */
   void watchProcess() {
-    boolean isOverdue = (isOwedAnswer() || errands.has(Errands.Kind.LOOK)) && vigil.tick();
+    boolean isOverdue = (isOwedAnswer() || tasks.has(InternalTasks.Kind.LOOK)) && watchdog.tick();
     if (isOverdue
-        && ((isOwedAnswer() && vigil.findsItStopped(status != 'I'))
-            || (holdsCommit() && vigil.findsServerMute()))) {
+        && ((isOwedAnswer() && watchdog.findsItStopped(status != 'I'))
+            || (holdsCommit() && watchdog.findsServerMute()))) {
       owner.lose();
     }
   }
@@ -221,14 +222,14 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   /** Whether it waits for a {@link Note.Heard} or a {@link Note.Recheck}, which overtake. */
   boolean awaitsSite() {
-    return errands.has(Errands.Kind.OBJECTION) || errands.has(Errands.Kind.RECHECK);
+    return tasks.has(InternalTasks.Kind.OBJECTION) || tasks.has(InternalTasks.Kind.RECHECK);
   }
 
   /** Gives whether the note is the one that it waits for. */
   boolean takeOutOfTurn(Note note) {
-    if (note instanceof Note.Heard && errands.has(Errands.Kind.OBJECTION)) {
-      proving.onHeard();
-    } else if (note instanceof Note.Recheck recheck && errands.has(Errands.Kind.RECHECK)) {
+    if (note instanceof Note.Heard && tasks.has(InternalTasks.Kind.OBJECTION)) {
+      checks.onHeard();
+    } else if (note instanceof Note.Recheck recheck && tasks.has(InternalTasks.Kind.RECHECK)) {
       probe.onRecheck(recheck);
     } else {
       return false;
@@ -239,7 +240,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** Takes the next step of its own, and gives whether there was one. */
   boolean advance() {
     return awaited.isEmpty()
-        && errands.isEmpty()
+        && tasks.isEmpty()
         && (probe.advance() || (heldQuery != null && heldQuery.advance()));
   }
 
@@ -263,7 +264,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     }
     if (drains
         || group.hasEnded()
-        || !errands.isEmpty()
+        || !tasks.isEmpty()
         || probe.isUnderWay()
         || clearsFirst(message)) {
       return false;
@@ -273,7 +274,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       stumbleBefore(message);
     }
     if (message.type() != Note.TYPE || Note.read(message) instanceof Note.Prepare) {
-      String change = hurry.takeChange();
+      String change = timeoutOverride.takeChange();
       if (change != null) {
         clearances.runUnseen(change);
       }
@@ -341,7 +342,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       return false;
     }
     if (awaited.skips()) {
-      proving.presumed.dropNext();
+      checks.presumed.dropNext();
       probe.drop();
       dropsPieces = true;
       if (failedUnasked) {
@@ -354,7 +355,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     boolean mayTell =
         script != null
             && (message.type() == 'F' || transaction.transcript().mayTellProtocols(message));
-    if (proving.objectsToLoneQuery(script, mayTell)) {
+    if (checks.objectsToLoneQuery(script, mayTell)) {
       return false;
     }
     if (!wantsHold) {
@@ -363,7 +364,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
         && (!probe.isReady(Probe.Approach.APART) || probe.holdsBackUnheld())) {
       return false;
     }
-    proving.presumed.onRun();
+    checks.presumed.onRun();
     connection.statements.remove("");
     transaction.noteRun();
     transaction.transcript().add(message);
@@ -375,7 +376,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
         clearances.inQuery(
             pool.lastValues.answerInPlace(
                 message, connection, state.session, transaction.transcript()::namedConsequences),
-            course.isInBlock());
+            predicted.isInBlock());
     if (script != null && !request.equals(message)) {
       script = Script.of(FramedMessage.string(request.body()));
     }
@@ -407,7 +408,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
             .filter(it -> !(isProve(it) || noteIn(it) instanceof Note.AskSoFar))
             .findFirst()
             .orElse(null);
-    return course.isInBlock() && next != null && next.type() == 'S';
+    return predicted.isInBlock() && next != null && next.type() == 'S';
   }
 
   static @Nullable Note noteIn(FramedMessage message) {
@@ -433,7 +434,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       return false;
     }
     if (message.type() == 'S') {
-      if (!course.isInBlock()) {
+      if (!predicted.isInBlock()) {
         commitId.askBeforeCommit();
       }
       endGroup(message);
@@ -448,7 +449,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     }
     group.onExtended();
     if (message.type() == 'B') {
-      proving.presumed.onRun();
+      checks.presumed.onRun();
     }
     clearances.before(message);
     if (message.type() == 'E') {
@@ -457,7 +458,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       preparations.send(message);
     }
     if (message.type() == 'B') {
-      course.onBind(message);
+      predicted.onBind(message);
     }
     clearances.after(message);
     // Planning can call routines too.
@@ -465,7 +466,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       transaction.noteRun();
     }
     if (message.type() == 'E') {
-      hurry.onExecute(connection.residue());
+      timeoutOverride.onExecute(connection.residue());
     }
     if (message.type() == 'E' && copy == Copy.FORESEEN) {
       copy = Copy.NONE;
@@ -476,7 +477,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   private void execute(FramedMessage execute) {
-    Verb verb = course.verbOf(execute);
+    Verb verb = predicted.verbOf(execute);
     if (Group.isOurs(FramedMessage.string(execute.body()))) {
       send(execute, Sent.CLIENTS);
       return;
@@ -489,7 +490,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     send(execute, holdsTag ? Sent.HELD : Sent.CLIENTS);
     onRun(verb);
     probe.onSent(
-        course.textOf(execute), verb.mayChangeRows(), /* isAlone= */ true, verb != Verb.COPY);
+        predicted.textOf(execute), verb.mayChangeRows(), /* isAlone= */ true, verb != Verb.COPY);
     if (verb == Verb.COPY) {
       copy = Copy.FORESEEN;
     }
@@ -497,8 +498,8 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   /** A statement of the client's has been sent. */
   void onRun(Verb verb) {
-    group.mayCommit |= verb.commits() || (verb.mayCommitByItself() && !course.isInBlock());
-    course.onRun(verb);
+    group.mayCommit |= verb.commits() || (verb.mayCommitByItself() && !predicted.isInBlock());
+    predicted.onRun(verb);
     if (verb.endsTransaction()) {
       probe.onTransactionEnd();
     }
@@ -545,8 +546,8 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   /** Nothing is sent meanwhile. It gives null unless the look was of the connection's server. */
-  void look(Consumer<Lookout.@Nullable Look> then) {
-    errands.begin(Errands.Kind.LOOK);
+  void look(Consumer<GraphKeeper.@Nullable Look> then) {
+    tasks.begin(InternalTasks.Kind.LOOK);
     pool.watchOf(connection)
         .look(
             look -> {
@@ -554,7 +555,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
                 boolean isOfServer =
                     look != null && look.server().equals(connection.residue().server);
                 then.accept(isOfServer ? look : null);
-                errands.end(Errands.Kind.LOOK);
+                tasks.end(InternalTasks.Kind.LOOK);
                 owner.proceed();
               }
             });
@@ -579,8 +580,8 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     if (message.type() == 'E') {
       String portal = FramedMessage.string(message.body());
       group.onExecute(portal);
-      if (Group.isOurs(portal) && course.isAtStart()) {
-        course.onRun(Verb.INERT);
+      if (Group.isOurs(portal) && predicted.isAtStart()) {
+        predicted.onRun(Verb.INERT);
       }
     }
     awaited.add(message.type(), sent);
@@ -591,7 +592,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private boolean heed(Note note) {
     switch (note) {
       case Note.Prepare prepare -> {
-        course.onPrepare(prepare);
+        predicted.onPrepare(prepare);
         preparations.prepare(clearances.in(prepare), transaction.transcript());
       }
       case Note.Forget forget -> {
@@ -606,11 +607,11 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       }
       case Note.AskSoFar _ -> group.isAskedSoFar = true;
       case Note.Replay replay -> replay(replay);
-      case Note.Guard guard -> proving.guard(guard);
-      case Note.Presume presume -> proving.weigh(presume);
+      case Note.Guard guard -> checks.guard(guard);
+      case Note.Presume presume -> checks.weigh(presume);
       case Note.Suspects suspects -> probe.expect(suspects);
       case Note.Prove _ -> {
-        return proving.offerProof();
+        return checks.offerProof();
       }
       default -> throw ByteReader.malformed();
     }
@@ -619,11 +620,11 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   /** Nothing else is sent meanwhile. */
   private void query(String sql, Consumer<ServerConnection.Outcome> then) {
-    errands.begin(Errands.Kind.QUERY);
+    tasks.begin(InternalTasks.Kind.QUERY);
     connection.query(
         sql,
         outcome -> {
-          errands.end(Errands.Kind.QUERY);
+          tasks.end(InternalTasks.Kind.QUERY);
           then.accept(outcome);
         });
   }
@@ -636,7 +637,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     transaction.noteRun();
     transaction.transcript().addReplay(replay.sql());
     // It may set that timeout itself, or make a savepoint that would bring ours back.
-    String restore = hurry.takeRestoration();
+    String restore = timeoutOverride.takeRestoration();
     String sql = clearances.inReplay(replay.sql());
     query(
         restore == null ? sql : restore + ";" + sql,
@@ -676,16 +677,16 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private void requestCancel() {
     if (awaited.isEmpty()
         || (group.isClosing() && heldQuery == null)
-        || errands.has(Errands.Kind.CANCEL_REQUEST)
+        || tasks.has(InternalTasks.Kind.CANCEL_REQUEST)
         || !connection.isOpen()) {
       return;
     }
     // Nothing else is sent meanwhile, so that a slow request cannot hit the next statement.
-    errands.begin(Errands.Kind.CANCEL_REQUEST);
+    tasks.begin(InternalTasks.Kind.CANCEL_REQUEST);
     pool.dialler.cancel(
         connection,
         () -> {
-          errands.end(Errands.Kind.CANCEL_REQUEST);
+          tasks.end(InternalTasks.Kind.CANCEL_REQUEST);
           owner.proceed();
         });
   }
@@ -771,7 +772,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   private void onStatus(char reported) {
     status = reported;
-    course.onStatus(reported);
+    predicted.onStatus(reported);
   }
 
   /**
@@ -859,7 +860,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
           return;
         }
         owner.tell(
-            hurry.hasCaused(message)
+            timeoutOverride.hasCaused(message)
                 ? FramedMessage.error("ERROR", Pool.notSent(Pool.LOCKED_OUT))
                 : preparations.translate(probe.translate(message)));
         return;
@@ -898,24 +899,24 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       held.addAll(heldQuery.reports());
     }
     pool.shedding.onProgress(connection);
-    hurry.onReady(status, connection.residue());
+    timeoutOverride.onReady(status, connection.residue());
     if (ready.status() != 'I') {
       pool.keep(connection);
-      if (group.isAskedSoFar && ready.status() == 'T' && errands.isEmpty()) {
-        errands.begin(Errands.Kind.VERDICT);
-        InterimProof.judge(
+      if (group.isAskedSoFar && ready.status() == 'T' && tasks.isEmpty()) {
+        tasks.begin(InternalTasks.Kind.VERDICT);
+        InterimReview.judge(
             pool, connection, transaction.transcript(), soFar -> onSoFar(soFar, ready));
       } else {
         finishGroup(ready);
       }
     } else {
-      errands.afterAll(this::settle);
+      tasks.afterAll(this::settle);
     }
   }
 
   private void onSoFar(Note.@Nullable SoFar soFar, FramedMessage ready) {
     if (connection.isOpen()) {
-      errands.end(Errands.Kind.VERDICT);
+      tasks.end(InternalTasks.Kind.VERDICT);
 
       releaseCompletion();
       if (soFar != null && pool.watchOf(connection).blindSpots() == transaction.blindSpotsAtStart) {
@@ -935,11 +936,11 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       return;
     }
     transaction.transcript().xid = xid;
-    errands.begin(Errands.Kind.VERDICT);
+    tasks.begin(InternalTasks.Kind.VERDICT);
     Reply<Review.Finding> reply =
         Reply.of(
             finding -> {
-              errands.end(Errands.Kind.VERDICT);
+              tasks.end(InternalTasks.Kind.VERDICT);
               if (state.isReadBack && finding.note().doings().mayHaveWritten()) {
                 pool.timeline.hurryTo(site, finding.note().token());
               } else {
@@ -971,7 +972,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     owner.tell(settled.message());
     finishGroup(FramedMessage.of('Z', out -> out.int8('I')));
     transaction = new Transaction(pool, connection, state);
-    proving.presumed.forgetRuns();
+    checks.presumed.forgetRuns();
     probe.onTransactionEnd();
     cancel.setRefusal(null);
     owner.onSettled(usedSequences);
@@ -991,7 +992,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     }
     cancel.end();
     probe.onGroupEnd();
-    course.onGroupEnd();
+    predicted.onGroupEnd();
     heldQuery = null;
     group = new Group();
     drains = false;

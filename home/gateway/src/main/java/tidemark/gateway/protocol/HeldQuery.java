@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import tidemark.gateway.connection.ServerConnection;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.pgclient.connection.ServerConnection;
 
 /**
  * Runs a Query or a FunctionCall so that each commit in it is a message of its own, which leaves
@@ -104,7 +104,7 @@ final class HeldQuery {
 
   /** Whether nothing but its end follows, in a block of the client's. */
   boolean endsInBlock() {
-    return pieces.isEmpty() && !isBlockOurs && exchange.course.isInBlock();
+    return pieces.isEmpty() && !isBlockOurs && exchange.predicted.isInBlock();
   }
 
   /** Takes the next step once all has been answered, and gives whether there was one. */
@@ -138,7 +138,7 @@ final class HeldQuery {
    */
   private void checkSyntax() {
     phase = Phase.HOLD;
-    boolean isInBlock = exchange.course.standing() == Course.Standing.BLOCK;
+    boolean isInBlock = exchange.predicted.standing() == PredictedStatus.Standing.BLOCK;
     Predicate<FramedMessage> takes =
         reply -> {
           isMalformed |= isSyntaxErrorAfter(reply, 0);
@@ -176,7 +176,7 @@ final class HeldQuery {
       }
       if (!hasProvedReads) {
         hasProvedReads = true;
-        exchange.proving.proveReads();
+        exchange.checks.proveReads();
       }
     }
     phase = Phase.COMMIT;
@@ -189,7 +189,7 @@ final class HeldQuery {
     if (next == null) {
       if (isBlockOurs) {
         exchange.commitId.askBeforeLastQuery();
-      } else if (!exchange.course.isInBlock()) {
+      } else if (!exchange.predicted.isInBlock()) {
         exchange.commitId.askBeforeCommit();
       }
       finish(isBlockOurs ? FramedMessage.query("COMMIT") : FramedMessage.SYNC);
@@ -207,12 +207,12 @@ final class HeldQuery {
   }
 
   private void run(Script.Piece piece) {
-    Course course = exchange.course;
+    PredictedStatus predicted = exchange.predicted;
     if (exchange.stumblesIfCancelled() || !probe.isReady(approachTo(piece))) {
       return;
     }
     if (isExtended) {
-      if (piece.first() == Verb.PROCEDURE && !course.isInBlock() && probe.weighsProcedure()) {
+      if (piece.first() == Verb.PROCEDURE && !predicted.isInBlock() && probe.weighsProcedure()) {
         return;
       }
       runExtended(piece.first());
@@ -221,7 +221,7 @@ final class HeldQuery {
       return;
     } else if (request.type() == 'Q') {
       runPiece(piece);
-    } else if (course.isInBlock()) {
+    } else if (predicted.isInBlock()) {
       sendStep(request, _ -> false, true);
     } else {
       isBlockOurs = true;
@@ -234,7 +234,7 @@ final class HeldQuery {
       phase = Phase.PROBE;
       probe.onSent(
           script.sql.substring(
-              piece.start(), Math.min(piece.end(), piece.start() + Course.SHOWN_CHARS)),
+              piece.start(), Math.min(piece.end(), piece.start() + PredictedStatus.SHOWN_CHARS)),
           piece.mayChangeRows(),
           piece.hasOnlyWritesFromFirst(),
           isExtended && piece.first() != Verb.COPY);
@@ -246,13 +246,13 @@ final class HeldQuery {
 
   private Probe.Approach approachTo(Script.Piece piece) {
     if (request.type() == 'F' || isExtended) {
-      return exchange.course.approachTo(piece.first());
+      return exchange.predicted.approachTo(piece.first());
     }
     boolean mayNeedFirstPlace =
         (piece.has(Verb.BEGIN) || piece.has(Verb.PRELUDE)) && !piece.first().endsTransaction();
-    return exchange.course.isAtStart() || mayNeedFirstPlace || !piece.mayChangeRows()
+    return exchange.predicted.isAtStart() || mayNeedFirstPlace || !piece.mayChangeRows()
         ? Probe.Approach.APART
-        : exchange.course.approachTo(Verb.WRITE);
+        : exchange.predicted.approachTo(Verb.WRITE);
   }
 
   /** The unnamed statement is gone afterwards, as it is after a Query. */
@@ -282,7 +282,7 @@ final class HeldQuery {
   private void runPiece(Script.Piece piece) {
     String sql = script.sql.substring(piece.start(), piece.end());
     boolean isLast = pieces.size() == 1;
-    boolean opensBlock = !piece.leavesBlock(exchange.course.isInBlock());
+    boolean opensBlock = !piece.leavesBlock(exchange.predicted.isInBlock());
     exchange.group.rollsBackFailure = false;
     clearances.onCut(script.sql.substring(0, piece.start()));
     piece.statements().stream()

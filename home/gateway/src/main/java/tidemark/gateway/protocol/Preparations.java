@@ -9,14 +9,14 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.effects.Effect;
 import tidemark.gateway.lending.Pool;
-import tidemark.gateway.session.HeldStatements;
-import tidemark.gateway.session.SessionState;
 import tidemark.gateway.verdict.Transcript;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.effects.Effect;
+import tidemark.pgclient.session.HeldStatements;
+import tidemark.pgclient.session.SessionState;
 
 /**
  * Gives a connection the prepared statements that a session's messages name. Where it can, it uses

@@ -15,18 +15,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.effects.Consequences;
-import tidemark.gateway.effects.Effect;
 import tidemark.gateway.lending.Pool;
 import tidemark.gateway.probe.Counters;
 import tidemark.gateway.probe.RowSearch;
-import tidemark.gateway.session.HeldStatements;
-import tidemark.gateway.session.SessionSql;
 import tidemark.gateway.verdict.Transcript;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.StaleRows;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.effects.Consequences;
+import tidemark.pgclient.effects.Effect;
+import tidemark.pgclient.session.HeldStatements;
+import tidemark.pgclient.session.SessionSql;
 
 /**
  * Asks PostgreSQL whether a statement has changed what its site suspects of being stale, and fails
@@ -253,7 +253,7 @@ final class Probe {
       return;
     }
     stage = Stage.MEASURING_APART;
-    if (exchange.course.standing() == Course.Standing.NONE) {
+    if (exchange.predicted.standing() == PredictedStatus.Standing.NONE) {
       // A cancel or a timeout here leaves the counters unknown, and so only widens the probe.
       Predicate<FramedMessage> swallow =
           reply -> !reply.isFatal() && "AS".indexOf(reply.type()) < 0;
@@ -390,7 +390,7 @@ final class Probe {
   /** Whether a commit would run triggers whose writes have to be probed. */
   boolean owesTriggers() {
     return !tables.isEmpty()
-        && exchange.course.standing() != Course.Standing.FAILED_BLOCK
+        && exchange.predicted.standing() != PredictedStatus.Standing.FAILED_BLOCK
         && ((hasUnprobedTriggers && mayHave(Effect.DEFERS_TRIGGER)) || mayWriteByCursor());
   }
 
@@ -523,7 +523,7 @@ final class Probe {
 
   private void awaitRecheck() {
     stage = Stage.RECHECKING;
-    exchange.errands.begin(Errands.Kind.RECHECK);
+    exchange.tasks.begin(InternalTasks.Kind.RECHECK);
   }
 
   /** Whether the site has yet to say if a statement, whose tag it lacks, may stand. */
@@ -546,7 +546,7 @@ final class Probe {
     lateError = new byte[0];
     if (recheck.isClear()) {
       drop();
-    } else if (exchange.course.standing() == Course.Standing.FAILED_BLOCK
+    } else if (exchange.predicted.standing() == PredictedStatus.Standing.FAILED_BLOCK
         && subject == Subject.ANSWERED_STATEMENT) {
       stage = Stage.ENDING;
     } else if (recheck.isUndecided()) {
@@ -556,7 +556,7 @@ final class Probe {
     } else {
       describe(Objects.requireNonNull(search).unsettledAmong(recheck.rows()));
     }
-    exchange.errands.end(Errands.Kind.RECHECK);
+    exchange.tasks.end(InternalTasks.Kind.RECHECK);
   }
 
   private void refuse(StaleRows hit) {

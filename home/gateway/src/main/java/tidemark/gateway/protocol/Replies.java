@@ -11,15 +11,15 @@ import tidemark.core.ByteWriter;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlState;
-import tidemark.gateway.connection.ServerConnection;
 import tidemark.gateway.lending.Pool;
-import tidemark.gateway.session.SessionSql;
 import tidemark.gateway.verdict.CollisionFinder;
 import tidemark.passthrough.tunnel.Stream;
 import tidemark.passthrough.wire.Collisions;
 import tidemark.passthrough.wire.Coverage;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.session.SessionSql;
 
 /**
  * What a session is told, on its way to the site. No message tells a client of a commit, or shows

@@ -7,8 +7,8 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
-import tidemark.gateway.effects.Code;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.pgclient.effects.Code;
 import tidemark.sql.syntax.Lexer;
 
 /** The statements of a text, and the pieces into which it is cut for its commits to be held. */

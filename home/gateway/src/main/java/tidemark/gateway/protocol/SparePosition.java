@@ -2,10 +2,10 @@ package tidemark.gateway.protocol;
 
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
-import tidemark.gateway.connection.ServerConnection;
 import tidemark.gateway.lending.Pool;
-import tidemark.gateway.session.SessionSql;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.session.SessionSql;
 
 /** Reads how far the log of a session's server has come, on a new connection of its login. */
 final class SparePosition implements ServerConnection.Listener {
@@ -34,7 +34,7 @@ final class SparePosition implements ServerConnection.Listener {
       fail(new SqlException("08006", "another server has taken over"));
       return;
     }
-    pool.sightings.maybeTake(spare, session.residue().server, this::ask);
+    pool.otherClusters.maybeTake(spare, session.residue().server, this::ask);
   }
 
   private void ask() {

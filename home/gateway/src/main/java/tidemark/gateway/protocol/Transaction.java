@@ -2,14 +2,14 @@ package tidemark.gateway.protocol;
 
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.effects.Code;
-import tidemark.gateway.effects.Consequences;
-import tidemark.gateway.effects.Effect;
 import tidemark.gateway.lending.Pool;
-import tidemark.gateway.session.SessionState;
 import tidemark.gateway.verdict.CollisionFinder;
 import tidemark.gateway.verdict.Transcript;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.effects.Code;
+import tidemark.pgclient.effects.Consequences;
+import tidemark.pgclient.effects.Effect;
+import tidemark.pgclient.session.SessionState;
 
 /** What an {@link Exchange} has given PostgreSQL since the session was last settled. */
 final class Transaction {

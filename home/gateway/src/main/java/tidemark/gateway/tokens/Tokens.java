@@ -2,6 +2,7 @@ package tidemark.gateway.tokens;
 
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
+import tidemark.core.Promises;
 import tidemark.core.Scheduler;
 import tidemark.postgres.accord.Offsets;
 import tidemark.sql.catalog.Origin;
@@ -12,7 +13,7 @@ import tidemark.sql.catalog.Origin;
  */
 public final class Tokens {
   /** After this, the bound on staleness has every read reflect a write, whatever its token. */
-  private static final long COVERED_NANOS = 2_100 * Scheduler.MILLIS;
+  private static final long COVERED_NANOS = Promises.COVERED_NANOS;
 
   /** The session has been ended by then. */
   private static final long HOPELESS_NANOS = 10 * Scheduler.SECONDS;

@@ -3,15 +3,15 @@ package tidemark.gateway.verdict;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.gateway.catalog.CatalogWatch;
-import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.effects.CatalogGraph;
-import tidemark.gateway.effects.Code;
-import tidemark.gateway.effects.Consequences;
-import tidemark.gateway.effects.Effect;
-import tidemark.gateway.effects.Lookout;
 import tidemark.gateway.lending.Pool;
-import tidemark.gateway.session.SessionState;
 import tidemark.passthrough.wire.Collisions;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.effects.CatalogGraph;
+import tidemark.pgclient.effects.Code;
+import tidemark.pgclient.effects.Consequences;
+import tidemark.pgclient.effects.Effect;
+import tidemark.pgclient.effects.GraphKeeper;
+import tidemark.pgclient.session.SessionState;
 
 /**
  * Says which rows the replies to one group may tell of, because a write has run into them. The
@@ -55,13 +55,13 @@ public final class CollisionFinder {
 
   /** By the catalog as it was last seen. */
   public boolean expectsCollisions() {
-    return graph.encounters.mayPassQuietly(withRetained(ofGroup));
+    return graph.conflictTargets.mayPassQuietly(withRetained(ofGroup));
   }
 
   /** Those that gave no error. Ask once a look has ended that began after the replies. */
   public Collisions collisions() {
     Code code = withRetained(ofGroup);
-    Lookout.Look look = lookThatAgrees(code);
+    GraphKeeper.Look look = lookThatAgrees(code);
     if (look == null) {
       CatalogWatch watch = pool.watchOf(connection);
       boolean onlyReads =
@@ -77,7 +77,7 @@ public final class CollisionFinder {
     Set<String> written = consequences.written();
     if (written == null || consequences.has(Effect.NOTICES_TIMEOUT)) {
       // It may have caught any error, such as a foreign key's.
-      return Collisions.in(graph.encounters.tablesOf(code));
+      return Collisions.in(graph.conflictTargets.tablesOf(code));
     }
     return Collisions.in(written);
   }
@@ -85,12 +85,13 @@ public final class CollisionFinder {
   /** Likewise for an error. A deferred check or a procedure's commit may be an earlier group's. */
   public Collisions ofError() {
     Code code = withRetained(transcript.code);
-    return Collisions.in(lookThatAgrees(code) == null ? null : graph.encounters.tablesOf(code));
+    return Collisions.in(
+        lookThatAgrees(code) == null ? null : graph.conflictTargets.tablesOf(code));
   }
 
   /** Null unless the code has surely set off what the graph says. */
-  private Lookout.@Nullable Look lookThatAgrees(Code code) {
-    Lookout.Look look = pool.watchOf(connection).lastLook();
+  private GraphKeeper.@Nullable Look lookThatAgrees(Code code) {
+    GraphKeeper.Look look = pool.watchOf(connection).lastLook();
     return look != null
             && look.server().equals(connection.residue().server)
             && look.blindSpots() == blindSpotsBefore

@@ -4,8 +4,8 @@ import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tidemark.gateway.effects.Lookout;
 import tidemark.passthrough.wire.Note;
+import tidemark.pgclient.effects.GraphKeeper;
 
 /**
  * The statements of a transaction that its site takes to only read. A migration can make one write
@@ -52,7 +52,7 @@ public final class PresumedReads {
    * @param blindSpots as they were before the transaction
    */
   public Optional<Note.Objection> review(
-      Lookout.@Nullable Look look, Transcript transcript, long blindSpots) {
+      GraphKeeper.@Nullable Look look, Transcript transcript, long blindSpots) {
     boolean isAsBefore =
         look != null
             && look.blindSpots() == blindSpots

@@ -13,23 +13,23 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.gateway.catalog.CatalogWatch;
-import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.effects.CatalogGraph;
-import tidemark.gateway.effects.Code;
-import tidemark.gateway.effects.Consequences;
-import tidemark.gateway.effects.Effect;
-import tidemark.gateway.effects.Lookout;
-import tidemark.gateway.effects.Meanings;
 import tidemark.gateway.lending.Pool;
-import tidemark.gateway.session.Holdings;
-import tidemark.gateway.session.Residue;
-import tidemark.gateway.session.Restoration;
-import tidemark.gateway.session.SessionSql;
-import tidemark.gateway.session.SessionState;
 import tidemark.passthrough.wire.Coverage;
-import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.Profile;
+import tidemark.passthrough.wire.TransactionEffects;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.effects.CatalogGraph;
+import tidemark.pgclient.effects.Code;
+import tidemark.pgclient.effects.Consequences;
+import tidemark.pgclient.effects.Effect;
+import tidemark.pgclient.effects.GraphKeeper;
+import tidemark.pgclient.effects.Meanings;
+import tidemark.pgclient.session.Holdings;
+import tidemark.pgclient.session.Residue;
+import tidemark.pgclient.session.Restoration;
+import tidemark.pgclient.session.SessionSql;
+import tidemark.pgclient.session.SessionState;
 
 /**
  * Finds out what a transaction has done, once it has ended. The catalog proves what it cannot have
@@ -54,7 +54,7 @@ public final class Review {
   private final long blindSpotsBefore;
   private final Reply<Finding> reply;
   private final Consequences consequences = new Consequences();
-  private Doings doings = Doings.ANYTHING;
+  private TransactionEffects doings = TransactionEffects.ANYTHING;
   private long token;
 
   private boolean isSuspected;
@@ -87,7 +87,7 @@ public final class Review {
     watch.look(this::onLook);
   }
 
-  private void onLook(Lookout.@Nullable Look look) {
+  private void onLook(GraphKeeper.@Nullable Look look) {
     if (!connection.isOpen()) {
       return;
     }
@@ -109,7 +109,7 @@ public final class Review {
     }
     suspectUnreadCode();
     judge(null);
-    pool.sightings.maybeTake(connection, residue.server, this::askForPosition);
+    pool.otherClusters.maybeTake(connection, residue.server, this::askForPosition);
   }
 
   /**
@@ -121,7 +121,7 @@ public final class Review {
     transcript.code.add(Code.of(Effect.RUNS_UNREAD_CODE, Effect.ADDS_UNREAD_NAMES));
   }
 
-  private void judge(Lookout.@Nullable Look look) {
+  private void judge(GraphKeeper.@Nullable Look look) {
     Code code = transcript.code;
     CatalogGraph graph = pool.watchOf(connection).graph();
     consequences.add(graph.consequencesOf(code));
@@ -153,7 +153,7 @@ public final class Review {
     boolean mayShowHiddenSetting =
         residue.hasUnreadNames && !residue.settings().keySet().containsAll(code.possibleSettings());
     doings =
-        new Doings(
+        new TransactionEffects(
             written,
             look != null
                     && written != null

@@ -6,18 +6,18 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.effects.CatalogGraph;
-import tidemark.gateway.effects.Code;
-import tidemark.gateway.effects.Consequences;
-import tidemark.gateway.effects.Effect;
-import tidemark.gateway.effects.Statement;
-import tidemark.gateway.effects.Statements;
 import tidemark.gateway.lending.Pool;
-import tidemark.gateway.session.SessionState;
 import tidemark.passthrough.wire.Coverage;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Hidden;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.effects.CatalogGraph;
+import tidemark.pgclient.effects.Code;
+import tidemark.pgclient.effects.Consequences;
+import tidemark.pgclient.effects.Effect;
+import tidemark.pgclient.effects.Statement;
+import tidemark.pgclient.effects.Statements;
+import tidemark.pgclient.session.SessionState;
 
 /** All that a connection has been given to run since it was last outside a transaction. */
 public final class Transcript {

@@ -6,9 +6,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import tidemark.core.Reply;
-import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.effects.Consequences;
-import tidemark.gateway.session.Residue;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.effects.Consequences;
+import tidemark.pgclient.session.Residue;
 
 /**
  * PL/pgSQL checks the right to a schema only as it first looks up a variable's type, and a session

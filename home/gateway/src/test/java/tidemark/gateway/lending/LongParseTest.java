@@ -7,11 +7,11 @@ import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tidemark.gateway.effects.Effect;
-import tidemark.gateway.effects.Statements;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.Splitter;
+import tidemark.pgclient.effects.Effect;
+import tidemark.pgclient.effects.Statements;
 
 /** One thread serves all of a home node's sessions, and others take its stall for a failure. */
 class LongParseTest {

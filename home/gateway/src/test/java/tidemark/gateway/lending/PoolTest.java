@@ -24,14 +24,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
-import tidemark.gateway.connection.Dialler;
-import tidemark.gateway.connection.GatewayThread;
-import tidemark.gateway.connection.ServerConnection;
-import tidemark.gateway.effects.Effect;
-import tidemark.gateway.passwords.Tickets;
-import tidemark.gateway.session.FixedAtLogin;
-import tidemark.gateway.session.Residue;
-import tidemark.gateway.session.SessionState;
 import tidemark.gateway.tokens.Timeline;
 import tidemark.gateway.verdict.Transcript;
 import tidemark.passthrough.wire.FramedMessage;
@@ -39,6 +31,14 @@ import tidemark.passthrough.wire.Hidden;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
+import tidemark.pgclient.connection.Dialler;
+import tidemark.pgclient.connection.GatewayThread;
+import tidemark.pgclient.connection.ServerConnection;
+import tidemark.pgclient.effects.Effect;
+import tidemark.pgclient.passwords.Tickets;
+import tidemark.pgclient.session.FixedAtLogin;
+import tidemark.pgclient.session.Residue;
+import tidemark.pgclient.session.SessionState;
 import tidemark.postgres.accord.Budget;
 import tidemark.postgres.accord.Claim;
 import tidemark.postgres.accord.Offsets;
@@ -281,7 +281,7 @@ class PoolTest {
         ticketsOf("db-1", NodeRole.REPLICA),
         timeline,
         new Offsets(URL.machine(), List::of, Claim.NONE, Duration.ZERO),
-        new Allowance(new Budget(thread::nowNanos), SIZE, thread::nowNanos),
+        new ConnectionQuota(new Budget(thread::nowNanos), SIZE, thread::nowNanos),
         limit,
         probe,
         URL,

@@ -46,14 +46,14 @@ final class Comparisons {
 
   /** Only just after a seal. While a table is not published, there is nothing to be proved. */
   void maybeRepair(MirroredTable table) {
-    Doubt doubt = table.doubt();
-    if (doubt != null
+    Discrepancy discrepancy = table.discrepancy();
+    if (discrepancy != null
         && table.comparison() == null
         && table.isConfirmed()
         && table.stored().source().shape() != null) {
       Comparison comparison = begin(table);
-      comparison.suspect(doubt.suspects());
-      copier.check(table, comparison, /* isUrgent= */ true).startRepair(doubt.addedLeaves());
+      comparison.suspect(discrepancy.suspects());
+      copier.check(table, comparison, /* isUrgent= */ true).startRepair(discrepancy.addedLeaves());
     }
   }
 
@@ -68,34 +68,34 @@ final class Comparisons {
   /** Throws {@code SqlException} if the table cannot be put right in this way. */
   Outcome settle(MirroredTable table) {
     Comparison comparison = table.comparison();
-    Doubt doubt = table.doubt();
+    Discrepancy discrepancy = table.discrepancy();
     if (comparison == null) {
       return Outcome.NOTHING;
     }
     SqlException failure = comparison.failure();
-    if (failure != null && doubt != null) {
-      if (doubt.failures() >= MAX_FAILURES) {
+    if (failure != null && discrepancy != null) {
+      if (discrepancy.failures() >= MAX_FAILURES) {
         throw failure;
       }
       table.endComparison();
-      table.setDoubt(doubt.failed());
+      table.setDoubt(discrepancy.failed());
       return Outcome.NOTHING;
     }
     requireSoundIndexes(table, comparison.wrongEntries());
     int rows = comparison.settle(table, budget, copier.nowNanos());
     counters.repairedRows().add(rows);
-    if (doubt == null || doubt.wasWrong()) {
+    if (discrepancy == null || discrepancy.wasWrong()) {
       counters.wrongRows().add(rows);
       table.countWrongRows(rows);
     }
-    if (doubt == null && rows > 0) {
+    if (discrepancy == null && rows > 0) {
       LOG.error(
           "At least {} rows of {} differ from PostgreSQL's, and may have been served. Repairing it",
           rows,
           table.name());
       return Outcome.FOUND_WRONG;
     }
-    if (doubt != null && comparison.isWhole()) {
+    if (discrepancy != null && comparison.isWhole()) {
       return Outcome.PROVED;
     }
     return rows > 0 || table.delta().hasDraft() ? Outcome.CORRECTED : Outcome.NOTHING;

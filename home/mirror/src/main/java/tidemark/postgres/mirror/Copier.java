@@ -63,7 +63,7 @@ final class Copier implements AutoCloseable {
   private final LongAdder copiedRows;
   private final ScheduledExecutorService workers;
 
-  private final Hauls hauls;
+  private final ComparisonTurns turns;
 
   // Guarded by this.
   private final ArrayDeque<Link> idle = new ArrayDeque<>();
@@ -83,7 +83,7 @@ final class Copier implements AutoCloseable {
 
     var _ =
         workers.scheduleWithFixedDelay(this::tidy, IDLE_SECONDS, IDLE_SECONDS, TimeUnit.SECONDS);
-    hauls = new Hauls(workers, LANES);
+    turns = new ComparisonTurns(workers, LANES);
     var _ = workers.scheduleWithFixedDelay(this::countReads, 1, 1, TimeUnit.SECONDS);
   }
 
@@ -158,20 +158,23 @@ final class Copier implements AutoCloseable {
     later(delayNanos, () -> run(reading, step));
   }
 
-  /** Likewise, for one of many steps that each take a good part of a second. See {@link Hauls}. */
+  /**
+   * Likewise, for one of many steps that each take a good part of a second. See {@link
+   * ComparisonTurns}.
+   */
   void scheduleLong(Reading reading, List<Long> leaves, int stepsLeft, Step step) {
-    hauls.add(new Hauls.Haul(leaves, stepsLeft, () -> run(reading, step)));
+    turns.add(new ComparisonTurns.LongStep(leaves, stepsLeft, () -> run(reading, step)));
   }
 
   private void countReads() {
-    if (!hauls.isContested()) {
+    if (!turns.isContested()) {
       return;
     }
     Link link = null;
     boolean isSound = false;
     try {
       link = borrow();
-      hauls.countReads(link);
+      turns.countReads(link);
       isSound = true;
     } catch (SQLException e) {
       LOG.debug("Cannot count the tables' reads", e);

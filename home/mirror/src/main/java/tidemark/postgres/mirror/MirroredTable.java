@@ -58,7 +58,7 @@ final class MirroredTable {
   private volatile @Nullable Postponed postponed;
 
   /** Null unless its rows may differ from PostgreSQL's. */
-  private volatile @Nullable Doubt doubt;
+  private volatile @Nullable Discrepancy discrepancy;
 
   private @Nullable Comparison comparison;
 
@@ -131,11 +131,11 @@ final class MirroredTable {
   }
 
   private boolean isBeingRepaired() {
-    return comparison != null && doubt != null;
+    return comparison != null && discrepancy != null;
   }
 
   /** Whether a repair that is under way can go on, and leave this doubt to the next. */
-  boolean leavesForLater(Doubt later) {
+  boolean leavesForLater(Discrepancy later) {
     return isBeingRepaired()
         && later.addedLeaves() != null
         && later.suspects().isEmpty()
@@ -149,8 +149,10 @@ final class MirroredTable {
   boolean finishRepair() {
     Set<Long> leaves = Set.copyOf(leftForLater);
     endComparison();
-    doubt =
-        leaves.isEmpty() ? null : Doubt.added(leaves, "a partition changed while it was compared");
+    discrepancy =
+        leaves.isEmpty()
+            ? null
+            : Discrepancy.added(leaves, "a partition changed while it was compared");
     return leaves.isEmpty();
   }
 
@@ -188,7 +190,7 @@ final class MirroredTable {
       int heartbeatXid,
       long roomBytes,
       boolean isInSeal,
-      Consumer<Doubt> onDoubt) {
+      Consumer<Discrepancy> onDoubt) {
     Map<Long, Integer> truncations = arrivals.takeTruncated();
     String loss =
         form.loss(
@@ -207,7 +209,7 @@ final class MirroredTable {
       giveUp(loss, onDoubt);
       return;
     }
-    if (fate.isAlteration() || (doubt == null && hasUnpublishedHeap())) {
+    if (fate.isAlteration() || (discrepancy == null && hasUnpublishedHeap())) {
       admit(fate.addedHeaps(), checks, onDoubt);
     }
     if (isInSeal) {
@@ -225,10 +227,10 @@ final class MirroredTable {
     delta.startEmpty();
   }
 
-  private void admit(List<RowBasis.Heap> added, HeapChecks checks, Consumer<Doubt> onDoubt) {
-    if (!added.isEmpty() && (doubt != null || !checks.areEmpty(added))) {
+  private void admit(List<RowBasis.Heap> added, HeapChecks checks, Consumer<Discrepancy> onDoubt) {
+    if (!added.isEmpty() && (discrepancy != null || !checks.areEmpty(added))) {
       Set<Long> ids = added.stream().map(RowBasis.Heap::oid).collect(Collectors.toSet());
-      onDoubt.accept(Doubt.added(ids, "it has a new partition"));
+      onDoubt.accept(Discrepancy.added(ids, "it has a new partition"));
     }
   }
 
@@ -242,7 +244,7 @@ final class MirroredTable {
   }
 
   private void follow(
-      RowFate fate, Snapshot catalogSnapshot, long roomBytes, Consumer<Doubt> onDoubt) {
+      RowFate fate, Snapshot catalogSnapshot, long roomBytes, Consumer<Discrepancy> onDoubt) {
     Merge copying = merge;
     if (copying != null && !copying.hasBegun()) {
       arrivals.clear();
@@ -272,12 +274,15 @@ final class MirroredTable {
     }
     if (!suspects.isEmpty()) {
       onDoubt.accept(
-          Doubt.suspected(suspects, "rows were written while its columns or labels changed"));
+          Discrepancy.suspected(suspects, "rows were written while its columns or labels changed"));
     }
   }
 
   private void applyAll(
-      Arrivals.Decoding decoding, Set<RowKey> suspects, long roomBytes, Consumer<Doubt> onDoubt) {
+      Arrivals.Decoding decoding,
+      Set<RowKey> suspects,
+      long roomBytes,
+      Consumer<Discrepancy> onDoubt) {
     try {
       for (Arrivals.Decoded change; (change = decoding.next()) != null; ) {
         delta.setCommit(change.ts());
@@ -329,12 +334,12 @@ final class MirroredTable {
     return stored().source().shape() == null;
   }
 
-  private void giveUp(String why, Consumer<Doubt> onDoubt) {
+  private void giveUp(String why, Consumer<Discrepancy> onDoubt) {
     arrivals.clear();
     // The purge's last deletions go with the delta, so it has to start again.
     upkeep.endPurge();
     discardDelta();
-    onDoubt.accept(Doubt.lostTrack(why));
+    onDoubt.accept(Discrepancy.lostTrack(why));
   }
 
   private void apply(Arrivals.Decoded change, Set<RowKey> suspects) {
@@ -487,7 +492,7 @@ final class MirroredTable {
   /** Throws {@code SqlException} if it cannot be followed. */
   void serve() {
     if (!merge().hasBegun()) {
-      doubt = Doubt.lostTrack("its partitions change too often for a copy");
+      discrepancy = Discrepancy.lostTrack("its partitions change too often for a copy");
     }
     Postponed later = postponed;
     if (later != null) {
@@ -506,12 +511,12 @@ final class MirroredTable {
     return Objects.requireNonNull(postponed);
   }
 
-  @Nullable Doubt doubt() {
-    return doubt;
+  @Nullable Discrepancy discrepancy() {
+    return discrepancy;
   }
 
-  void setDoubt(@Nullable Doubt value) {
-    doubt = value;
+  void setDoubt(@Nullable Discrepancy value) {
+    discrepancy = value;
   }
 
   void setHorizon(Horizon value) {
@@ -531,12 +536,12 @@ final class MirroredTable {
 
   /** If the table is still in doubt, another begins after the next seal. */
   void endComparison() {
-    Doubt current = doubt;
+    Discrepancy current = discrepancy;
     if (comparison != null) {
       comparison.end();
       comparison = null;
       leftForLater.clear();
-      doubt = current == null ? null : current.widened();
+      discrepancy = current == null ? null : current.widened();
     }
   }
 
@@ -564,7 +569,7 @@ final class MirroredTable {
   }
 
   boolean isServed() {
-    return isCopied() && doubt == null && isConfirmed;
+    return isCopied() && discrepancy == null && isConfirmed;
   }
 
   boolean isWhole() {

@@ -77,7 +77,7 @@ final class RowWriter {
         lean == null
             ? knownValues(oldKey, null)
             : mirrored.table().decode(lean.image(), 0, lean.image().length);
-    if (known == null && mirrored.doubt() == null) {
+    if (known == null && mirrored.discrepancy() == null) {
       throw new SqlException(
           SqlState.INTERNAL_ERROR, "a row that was updated is not in the mirror");
     }

@@ -40,7 +40,7 @@ final class ServerSource implements Feed.Stream {
   private final CatalogReader catalog;
   private final Keeper keeper;
   private final Tripwires tripwires;
-  private final Pulse pulse;
+  private final HeartbeatSender heartbeats;
 
   /** The slot's, from before the stream was opened or when they were last checked. */
   private List<Long> grounds;
@@ -49,7 +49,7 @@ final class ServerSource implements Feed.Stream {
   private final List<Integer> unglanced = new ArrayList<>();
 
   /** One that no look has used yet. */
-  private Pulse.@Nullable Moment moment;
+  private HeartbeatSender.@Nullable Moment moment;
 
   private boolean hasReloaded;
   private long beatNanos;
@@ -72,19 +72,19 @@ final class ServerSource implements Feed.Stream {
     this.catalog = catalog;
     this.keeper = keeper;
     tripwires = new Tripwires(catalog, looks::increment);
-    pulse = new Pulse(link, stream);
+    heartbeats = new HeartbeatSender(link, stream);
     watchedNanos = System.nanoTime();
     beatNanos = watchedNanos;
   }
 
   @Override
   public void awaitConnections() throws SQLException, InterruptedException {
-    pulse.awaitLanes();
+    heartbeats.awaitLanes();
   }
 
   @Override
   public @Nullable Beat nextBeat(Demands demands) throws SQLException, InterruptedException {
-    Pulse.Reply reply = pulse.poll(demands, POLL_NANOS);
+    HeartbeatSender.Reply reply = heartbeats.poll(demands, POLL_NANOS);
     if (reply == null) {
       watch();
       return null;
@@ -111,7 +111,7 @@ final class ServerSource implements Feed.Stream {
   public void pause(int millis) throws SQLException, InterruptedException {
     Thread.sleep(millis);
     // A heartbeat that is on its way spares the next look a round trip of its own.
-    moment = unglanced.isEmpty() ? pulse.peek(POLL_NANOS) : null;
+    moment = unglanced.isEmpty() ? heartbeats.peek(POLL_NANOS) : null;
     watch();
   }
 
@@ -140,12 +140,12 @@ final class ServerSource implements Feed.Stream {
   @Override
   public Fingerprint.Sighting look(Fingerprint known) throws SQLException {
     if (hasReloaded || !unglanced.isEmpty()) {
-      Tripwires.Glance glance = pulse.glance();
+      Tripwires.Glance glance = heartbeats.glance();
       tripwires.take(glance);
       unglanced.removeIf(glance.snapshot()::sees);
       hasReloaded = false;
     } else {
-      Pulse.Moment latest = moment != null ? moment : Pulse.Moment.read(link);
+      HeartbeatSender.Moment latest = moment != null ? moment : HeartbeatSender.Moment.read(link);
       tripwires.takeUnchanged(latest.snapshot(), latest.micros());
     }
     moment = null;
@@ -219,7 +219,7 @@ final class ServerSource implements Feed.Stream {
   @Override
   public void close() {
     stream.close();
-    pulse.abandon();
+    heartbeats.abandon();
     keeper.rest(Set.of());
   }
 }

@@ -57,8 +57,9 @@ import tidemark.store.intake.UnstorableRows;
  * The tables that are served or being copied, and what the next seal does to them. It belongs to
  * the sealer's thread, but for {@link #status}.
  *
- * <p>A table of which the stream has lost track is in {@link Doubt} until it has been compared with
- * PostgreSQL's. One that cannot be kept is dropped, and copied afresh under new index ids.
+ * <p>A table of which the stream has lost track is in {@link Discrepancy} until it has been
+ * compared with PostgreSQL's. One that cannot be kept is dropped, and copied afresh under new index
+ * ids.
  */
 final class Tables {
   private static final Logger LOG = LoggerFactory.getLogger(Tables.class);
@@ -211,7 +212,7 @@ final class Tables {
         }
         add(table);
         if (!vouched.contains(kept.primaryIndexId())) {
-          doubt(table, Doubt.lostTrack("the stream has not been followed throughout"));
+          discrepancy(table, Discrepancy.lostTrack("the stream has not been followed throughout"));
         }
       }
     }
@@ -223,20 +224,20 @@ final class Tables {
   }
 
   /** Stops serving a table until it has been compared with PostgreSQL's, and put right. */
-  void doubt(MirroredTable table, Doubt doubt) {
+  void discrepancy(MirroredTable table, Discrepancy discrepancy) {
     if (!table.isCopied() || table.isKeyless()) {
-      drop(table, doubt.why());
+      drop(table, discrepancy.why());
       return;
     }
-    if (table.leavesForLater(doubt)) {
+    if (table.leavesForLater(discrepancy)) {
       return;
     }
     if (table.isServed()) {
-      LOG.info("Not serving {} until it has been compared: {}", table.name(), doubt.why());
+      LOG.info("Not serving {} until it has been compared: {}", table.name(), discrepancy.why());
     }
     table.endComparison();
-    Doubt earlier = table.doubt();
-    table.setDoubt(earlier == null ? doubt : earlier.and(doubt));
+    Discrepancy earlier = table.discrepancy();
+    table.setDoubt(earlier == null ? discrepancy : earlier.and(discrepancy));
     table.setProgress("about to be compared");
     isRearranged = true;
   }
@@ -339,7 +340,7 @@ final class Tables {
   private void giveUpChanges(MirroredTable table, String why) {
     bytes -= table.arrivals().bytes();
     table.arrivals().clear();
-    doubt(table, Doubt.lostTrack(why));
+    discrepancy(table, Discrepancy.lostTrack(why));
   }
 
   boolean canSealEarly() {
@@ -459,7 +460,7 @@ final class Tables {
               heartbeatXid,
               roomBytes,
               changed.contains(table),
-              doubt -> doubt(table, doubt));
+              discrepancy -> discrepancy(table, discrepancy));
           roomBytes -= table.delta().bytes();
         }
       } catch (SqlException e) {
@@ -558,7 +559,7 @@ final class Tables {
         changed.add(table);
       }
       if (outcome == Comparisons.Outcome.FOUND_WRONG) {
-        doubt(table, Doubt.wrong());
+        discrepancy(table, Discrepancy.wrong());
       } else if (outcome == Comparisons.Outcome.PROVED && mayJoin) {
         Comparison done = Objects.requireNonNull(table.comparison());
         if (table.finishRepair()) {
@@ -745,8 +746,8 @@ final class Tables {
     }
     Setback setback = setbacks.get(verdict.table().oid());
     if (table != null) {
-      Doubt doubt = table.doubt();
-      String cause = doubt == null ? "" : ", as " + doubt.why();
+      Discrepancy discrepancy = table.discrepancy();
+      String cause = discrepancy == null ? "" : ", as " + discrepancy.why();
       return table.isServed()
           ? new TableStatus(name, State.SERVED, "")
           : new TableStatus(name, State.COPYING, table.progress() + cause);

@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Promises;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
@@ -18,7 +19,7 @@ public final class Demands {
   private static final long PATIENCE_NANOS = Scheduler.SECONDS;
 
   /** After a stall this long no site has a proof left, and a read is better refused at once. */
-  private static final long HOPELESS_NANOS = 2 * Scheduler.SECONDS;
+  private static final long HOPELESS_NANOS = Promises.STALENESS_NANOS;
 
   private record Demand(
       long number, long askedNanos, boolean isUrgent, boolean isPatient, Reply<Long> reply) {}

@@ -21,7 +21,7 @@ import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.HostWatch;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
-import tidemark.postgres.connect.Seat;
+import tidemark.postgres.connect.PrimaryRecord;
 import tidemark.postgres.connect.TimelineFile;
 import tidemark.testkit.FreePorts;
 import tidemark.testkit.KnownBug;
@@ -124,12 +124,12 @@ class FormerPrimaryTest extends MirrorTest {
   private Link adopt() throws SQLException {
     PostgresUrl url = url();
     Link link = closing(Link.open(url));
-    Seat.adopt(link, url, /* isWholeList= */ false, null);
+    PrimaryRecord.adopt(link, url, /* isWholeList= */ false, null);
     return link;
   }
 
   private static boolean isAdopted(PostgresUrl url) {
-    Seat seat = url.primaryChoice().seat();
+    PrimaryRecord seat = url.primaryChoice().seat();
     return seat != null && seat.reign().adoption() != 0;
   }
 

@@ -12,6 +12,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import tidemark.core.Promises;
 import tidemark.core.Scheduler;
 import tidemark.postgres.connect.Machine;
 import tidemark.sql.catalog.Origin;
@@ -40,7 +41,7 @@ public final class Offsets {
   private static final long LEASE_NANOS = 2 * Scheduler.SECONDS;
 
   /** Outlasts a lease, and a site's proof of freshness, by the slowest clock. */
-  private static final long NOTICE_NANOS = 2_100 * Scheduler.MILLIS;
+  private static final long NOTICE_NANOS = Promises.COVERED_NANOS;
 
   /** A board that has not been read for so long will not name the server soon. */
   private static final long STUCK_NANOS = Scheduler.SECONDS;

@@ -15,7 +15,7 @@ import tidemark.postgres.catalog.TableVerdict;
 import tidemark.postgres.connect.ClusterName;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
-import tidemark.postgres.connect.Seat;
+import tidemark.postgres.connect.PrimaryRecord;
 
 /** Prepares a database for Tidemark, and undoes that. Each reports what it does as it goes. */
 public final class Installation {
@@ -96,7 +96,7 @@ public final class Installation {
       setUp(link, filter, report);
     }
     try {
-      Seat.reserve(link);
+      PrimaryRecord.reserve(link);
     } catch (SQLException e) {
       report.accept("could not name this host in the publication's comment: " + Link.describe(e));
     }

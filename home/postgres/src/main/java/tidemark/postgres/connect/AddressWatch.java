@@ -31,7 +31,7 @@ final class AddressWatch implements AutoCloseable {
   private @Nullable Link last;
 
   /** The last that this process has recorded. */
-  private @Nullable Seat seated;
+  private @Nullable PrimaryRecord seated;
 
   private long seatDueNanos;
 
@@ -91,21 +91,23 @@ final class AddressWatch implements AutoCloseable {
       if (choice.isUnwatched(url)) {
         link.report(host);
       }
-      Seat used = choice.seat();
+      PrimaryRecord used = choice.seat();
       if (used == null
           || !used.server().equals(link.primary())
           || !choice.allows(host)
           || choice.witness.isAwaited()) {
         return;
       }
-      Seat held = Seat.read(link);
+      PrimaryRecord held = PrimaryRecord.read(link);
       boolean isCurrent =
           used.equals(seated)
               && held != null
               && held.record() != null
               && held.server().equals(used.server());
-      if (!isCurrent && url.machine().nowNanos() - seatDueNanos >= 0 && Seat.hasPlace(link)) {
-        Seat.record(link, url, used);
+      if (!isCurrent
+          && url.machine().nowNanos() - seatDueNanos >= 0
+          && PrimaryRecord.hasPlace(link)) {
+        PrimaryRecord.record(link, url, used);
         seated = used;
         if (choice.isUnwatched(url)) {
           link.report(host);

@@ -40,7 +40,7 @@ public final class HostWatch implements AutoCloseable {
           AND %s),
         CASE WHEN NOT pg_is_in_recovery() THEN (%s) END
       """
-          .formatted(Seat.TIMELINE, ClusterName.IS_SLOT, Seat.NEAREST_COMMENT);
+          .formatted(PrimaryRecord.TIMELINE, ClusterName.IS_SLOT, PrimaryRecord.NEAREST_COMMENT);
 
   private static final String DENIED = "42501";
 
@@ -76,7 +76,7 @@ public final class HostWatch implements AutoCloseable {
     this(url, () -> _ -> {}, Purpose.LOOK);
   }
 
-  /** A home node's, which keeps the primary's {@link Seat} current. */
+  /** A home node's, which keeps the primary's {@link PrimaryRecord} current. */
   public HostWatch(PostgresUrl url, Supplier<Chore> chores) {
     this(url, chores, Purpose.SERVE);
   }
@@ -224,7 +224,7 @@ public final class HostWatch implements AutoCloseable {
 
   private Primary primary(Look look, String server, long system) {
     Reign reign = new Reign(system, look.timeline);
-    Seat seat = Seat.parse(look.seat, reign);
+    PrimaryRecord seat = PrimaryRecord.parse(look.seat, reign);
     // A command chooses only among the hosts that it is given.
     boolean isBinding =
         seat != null && (purpose == Purpose.SERVE || url.listed(seat.host()).isPresent());

@@ -150,7 +150,8 @@ public final class Link implements AutoCloseable {
       url.primaryChoice().onLook(host, PrimaryChoice.Role.STANDBY);
     } else {
       url.primaryChoice()
-          .onPrimary(host, new Primary(primary, reign, /* hasSlot= */ false, Seat.nearest(this)));
+          .onPrimary(
+              host, new Primary(primary, reign, /* hasSlot= */ false, PrimaryRecord.nearest(this)));
     }
   }
 

@@ -36,7 +36,7 @@ final class Membership {
   }
 
   /** Gives false if the node's seat is another cluster's. */
-  boolean takeKept(ServerRecord kept, @Nullable Seat seat) {
+  boolean takeKept(ServerRecord kept, @Nullable PrimaryRecord seat) {
     if (isKept) {
       takeIfNewer(kept);
       return true;
@@ -60,8 +60,8 @@ final class Membership {
   }
 
   /** The seat that a server holds, unless that says nothing of this cluster's primary. */
-  @Nullable Seat believableSeat(Host host, Primary primary) {
-    Seat seat = primary.seat();
+  @Nullable PrimaryRecord believableSeat(Host host, Primary primary) {
+    PrimaryRecord seat = primary.seat();
     if (seat == null || isForeign(primary)) {
       return null;
     } else if (served == null) {
@@ -87,7 +87,7 @@ final class Membership {
   }
 
   /** Whether a primary that does not have the seat may be the right one all the same. */
-  boolean mayRival(Primary primary, Seat seat) {
+  boolean mayRival(Primary primary, PrimaryRecord seat) {
     if (isForeign(primary)) {
       return !isKept;
     }
@@ -114,7 +114,7 @@ final class Membership {
    *
    * @param found null unless it was a primary when it last answered
    */
-  @Nullable String estrangement(Host host, @Nullable Primary found, @Nullable Seat seat) {
+  @Nullable String estrangement(Host host, @Nullable Primary found, @Nullable PrimaryRecord seat) {
     if (served == null) {
       return null;
     }

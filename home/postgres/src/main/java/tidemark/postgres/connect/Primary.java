@@ -14,7 +14,7 @@ import tidemark.postgres.connect.PostgresUrl.Host;
  * @param hasSlot whether it has Tidemark's, which no base backup and no rewound server does
  * @param seat as its database holds it
  */
-record Primary(String server, Reign reign, boolean hasSlot, @Nullable Seat seat) {
+record Primary(String server, Reign reign, boolean hasSlot, @Nullable PrimaryRecord seat) {
   Primary {
     reign = new Reign(reign.system(), reign.timeline(), seat == null ? 0 : seat.reign().adoption());
   }
@@ -28,12 +28,12 @@ record Primary(String server, Reign reign, boolean hasSlot, @Nullable Seat seat)
     return seat != null && seat.wasUsed() && seat.reign().equals(reign);
   }
 
-  boolean isLaterThan(Seat other) {
+  boolean isLaterThan(PrimaryRecord other) {
     return reign.system() == other.reign().system() && reign.timeline() > other.reign().timeline();
   }
 
   /** False after an upgrade, or a restore of an earlier timeline. */
-  boolean continues(Seat other) {
+  boolean continues(PrimaryRecord other) {
     return reign.system() == other.reign().system() && reign.timeline() >= other.reign().timeline();
   }
 
@@ -44,7 +44,7 @@ record Primary(String server, Reign reign, boolean hasSlot, @Nullable Seat seat)
    *     an upgrade gets no timeline that shows that.
    * @param sitting the seat's host, if that runs
    */
-  boolean succeeds(Seat other, boolean isPromoted, @Nullable Primary sitting) {
+  boolean succeeds(PrimaryRecord other, boolean isPromoted, @Nullable Primary sitting) {
     if (isPromoted) {
       return continues(other) || reign.system() != other.reign().system();
     }
@@ -59,7 +59,7 @@ record Primary(String server, Reign reign, boolean hasSlot, @Nullable Seat seat)
   }
 
   /** Whether an adoption was made to set it aside. */
-  boolean isPassedBy(Seat other) {
+  boolean isPassedBy(PrimaryRecord other) {
     return reign.adoption() < other.reign().adoption()
         && (wasUsed() || reign.timeline() <= other.passedTimeline());
   }
@@ -72,7 +72,7 @@ record Primary(String server, Reign reign, boolean hasSlot, @Nullable Seat seat)
    * The primaries that neither a seat nor their timelines tell apart, or none. The seat's own host
    * is among them if only the other has the slot, since it may have been rebuilt from a backup.
    */
-  static List<Host> twinsAmong(Map<Host, Primary> looks, @Nullable Seat seat) {
+  static List<Host> twinsAmong(Map<Host, Primary> looks, @Nullable PrimaryRecord seat) {
     List<Map.Entry<Host, Primary>> latest =
         looks.entrySet().stream()
             .filter(look -> seat == null || look.getValue().reign.equals(seat.reign()))

@@ -19,10 +19,10 @@ import tidemark.core.ServerRecord;
 import tidemark.postgres.connect.PostgresUrl.Host;
 
 /**
- * Which of a URL's hosts may be used: those that lead to the server with the highest {@link Seat}
- * that this node has heard of. The seat moves by an adoption, or to a promoted standby that the
- * cluster's {@link ServerRecord} lists. A primary that has been replaced does not know it, so none
- * is used while another host {@linkplain #doubt may have taken over}. Thread-safe.
+ * Which of a URL's hosts may be used: those that lead to the server with the highest {@link
+ * PrimaryRecord} that this node has heard of. The seat moves by an adoption, or to a promoted
+ * standby that the cluster's {@link ServerRecord} lists. A primary that has been replaced does not
+ * know it, so none is used while another host {@linkplain #doubt may have taken over}. Thread-safe.
  */
 public final class PrimaryChoice {
   private static final Logger LOG = LoggerFactory.getLogger(PrimaryChoice.class);
@@ -53,7 +53,7 @@ public final class PrimaryChoice {
   /** Primaries that were found together, and that nothing tells apart. */
   private List<Host> twins = List.of();
 
-  private @Nullable Seat seat;
+  private @Nullable PrimaryRecord seat;
   private volatile @Nullable String estrangement;
   private volatile Runnable onChange = () -> {};
 
@@ -195,7 +195,7 @@ public final class PrimaryChoice {
   }
 
   private void takeSeatOf(Host host, Primary primary) {
-    Seat shown = membership.believableSeat(host, primary);
+    PrimaryRecord shown = membership.believableSeat(host, primary);
     if (shown != null) {
       merge(shown);
       // A home node has used this very run since it restarted, which no copy of it can show.
@@ -205,8 +205,8 @@ public final class PrimaryChoice {
     }
   }
 
-  private void merge(Seat told) {
-    Seat own = seat;
+  private void merge(PrimaryRecord told) {
+    PrimaryRecord own = seat;
     if (told.outranks(own)) {
       twins = List.of();
       seat = own == null ? told : told.after(own);
@@ -218,7 +218,7 @@ public final class PrimaryChoice {
     }
   }
 
-  private long latestTimeline(Seat own, long system) {
+  private long latestTimeline(PrimaryRecord own, long system) {
     return Stream.concat(Stream.of(own.reign()), found.values().stream().map(Primary::reign))
         .filter(reign -> reign.system() == system)
         .mapToLong(Reign::timeline)
@@ -233,7 +233,7 @@ public final class PrimaryChoice {
     if (whyNotOurs(host) != null || !membership.mayRule(host)) {
       return;
     } else if (seat == null) {
-      seat = twins.isEmpty() ? new Seat(name, primary.server(), primary.reign()) : null;
+      seat = twins.isEmpty() ? new PrimaryRecord(name, primary.server(), primary.reign()) : null;
       return;
     }
     Host sitting = seatsHost().orElse(null);
@@ -289,7 +289,7 @@ public final class PrimaryChoice {
   }
 
   /** Takes up the seat that an earlier process or another node knew, if it is this cluster's. */
-  void learn(Seat told) {
+  void learn(PrimaryRecord told) {
     change(
         () -> {
           if (membership.takeFromNode(told.record())) {
@@ -309,7 +309,7 @@ public final class PrimaryChoice {
   private void change(Runnable step) {
     boolean isChanged;
     synchronized (this) {
-      Seat before = seat();
+      PrimaryRecord before = seat();
       ServerRecord kept = keptRecord();
       step.run();
       Stream<Host> refused = isSeatRunning() ? Stream.of() : running();
@@ -330,7 +330,7 @@ public final class PrimaryChoice {
   }
 
   /** Null until a primary has been seen or heard of. */
-  public synchronized @Nullable Seat seat() {
+  public synchronized @Nullable PrimaryRecord seat() {
     return seat == null ? null : seat.with(record());
   }
 

@@ -16,9 +16,9 @@ import tidemark.core.Reign;
 import tidemark.core.ServerRecord;
 
 /**
- * Keeps the {@link Seat} and the {@link ServerRecord} of a URL's {@link PrimaryChoice} across
- * restarts, on a line each. So a primary that was replaced is not used again while its successor is
- * down, and neither is a server that a wrong URL names.
+ * Keeps the {@link PrimaryRecord} and the {@link ServerRecord} of a URL's {@link PrimaryChoice}
+ * across restarts, on a line each. So a primary that was replaced is not used again while its
+ * successor is down, and neither is a server that a wrong URL names.
  */
 public final class TimelineFile {
   private static final Logger LOG = LoggerFactory.getLogger(TimelineFile.class);
@@ -43,10 +43,10 @@ public final class TimelineFile {
     file = dataDir.resolve("TIMELINES");
     this.url = url;
     List<String> lines = Files.exists(file) ? Files.readAllLines(file) : List.of();
-    List<Seat> seats = new ArrayList<>();
+    List<PrimaryRecord> seats = new ArrayList<>();
     List<String> former = new ArrayList<>();
     for (String line : lines) {
-      Seat seat = Failovers.parse(line);
+      PrimaryRecord seat = Failovers.parse(line);
       ServerRecord record = ServerRecord.parse(line);
       Matcher host = EARLIER_HOST.matcher(line);
       if (seat != null) {
@@ -59,14 +59,14 @@ public final class TimelineFile {
         long adoption = host.group(4) == null ? 0 : Long.parseLong(host.group(4));
         Reign reign =
             new Reign(Long.parseLong(host.group(2)), Long.parseLong(host.group(3)), adoption);
-        seats.add(new Seat(host.group(1), Seat.NO_RUN, reign));
+        seats.add(new PrimaryRecord(host.group(1), PrimaryRecord.NO_RUN, reign));
       } else if (!EARLIER_STANDBY.matcher(line).matches()) {
         throw new IOException(
             file + " is damaged. Make sure that no former primary is running, and delete it");
       }
     }
     ServerRecord record = url.primaryChoice().record();
-    for (Seat seat : seats) {
+    for (PrimaryRecord seat : seats) {
       if (record != null || url.listed(seat.host()).isPresent()) {
         url.primaryChoice().learn(seat.after(former).with(record));
       }
@@ -81,7 +81,7 @@ public final class TimelineFile {
 
   private String text() {
     ServerRecord record = url.primaryChoice().keptRecord();
-    Seat seat = url.primaryChoice().seat();
+    PrimaryRecord seat = url.primaryChoice().seat();
     return (record == null ? "" : record.text() + "\n")
         + (seat == null ? "" : seat.with(null).text() + "\n");
   }

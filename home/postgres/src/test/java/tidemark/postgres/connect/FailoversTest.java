@@ -10,7 +10,7 @@ class FailoversTest {
   @Test
   void aFailoverThatACacheHasMadeUpIsBelieved() {
     Failovers known = new Failovers(PostgresUrl.parse("postgresql://app@a:1,b:1/shop", _ -> null));
-    String madeUp = new Seat("b:1", "b", new Reign(7, 2)).text();
+    String madeUp = new PrimaryRecord("b:1", "b", new Reign(7, 2)).text();
     known.add(madeUp);
     assertEquals(madeUp, known.text());
   }

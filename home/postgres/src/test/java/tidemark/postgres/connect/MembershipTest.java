@@ -25,12 +25,12 @@ class MembershipTest {
   private static final Host STAGING = new Host("staging.invalid", 5432);
   private static final Reign FIRST = new Reign(1, 1);
   private static final ServerRecord OURS =
-      ServerRecord.first("a", 0, "shop", Seat.names(List.of(A, B)));
+      ServerRecord.first("a", 0, "shop", PrimaryRecord.names(List.of(A, B)));
   private static final ServerRecord THEIRS =
-      ServerRecord.first("staging", 500, "shop", Seat.names(List.of(STAGING)));
-  private static final Seat AT_A = new Seat(A.toString(), "a", FIRST).with(OURS);
-  private static final Seat AT_STAGING =
-      new Seat(STAGING.toString(), "staging", new Reign(9, 4, 500)).with(THEIRS);
+      ServerRecord.first("staging", 500, "shop", PrimaryRecord.names(List.of(STAGING)));
+  private static final PrimaryRecord AT_A = new PrimaryRecord(A.toString(), "a", FIRST).with(OURS);
+  private static final PrimaryRecord AT_STAGING =
+      new PrimaryRecord(STAGING.toString(), "staging", new Reign(9, 4, 500)).with(THEIRS);
 
   @TempDir Path folder;
   private PostgresUrl url;
@@ -41,14 +41,14 @@ class MembershipTest {
   }
 
   private void startFor(String database, Host... hosts) throws IOException {
-    String list = String.join(",", Seat.names(List.of(hosts)));
+    String list = String.join(",", PrimaryRecord.names(List.of(hosts)));
     url = PostgresUrl.parse("postgresql://app@%s/%s".formatted(list, database), _ -> null);
     choice = url.primaryChoice();
     new TimelineFile(folder, url).keep();
     choice.serve(url);
   }
 
-  private void see(Host host, String server, Reign reign, @Nullable Seat seat) {
+  private void see(Host host, String server, Reign reign, @Nullable PrimaryRecord seat) {
     choice.onPrimary(host, new Primary(server, reign, false, seat));
   }
 
@@ -87,7 +87,7 @@ class MembershipTest {
   @CsvSource({"false", "true"})
   void aNewNodeLeavesAnotherServerOnceItIsShownTheRecordAndCanBeMended(boolean hasOwnCluster)
       throws IOException {
-    Seat seat = hasOwnCluster ? AT_STAGING : null;
+    PrimaryRecord seat = hasOwnCluster ? AT_STAGING : null;
     start(STAGING);
     see(STAGING, "staging", AT_STAGING.reign(), seat);
     assertNull(choice.keptRecord(), "it would vouch for what only its own server has said");
@@ -110,7 +110,11 @@ class MembershipTest {
     start(STAGING);
     Reign unrelated = new Reign(system, 1);
     ServerRecord alike = ServerRecord.first("staging", 0, "shop", OURS.hosts());
-    see(STAGING, "staging", unrelated, new Seat(A.toString(), "staging", unrelated).with(alike));
+    see(
+        STAGING,
+        "staging",
+        unrelated,
+        new PrimaryRecord(A.toString(), "staging", unrelated).with(alike));
     choice.onKeptRecord(OURS);
     assertFalse(choice.allows(STAGING), "it uses the other cluster's server");
   }
@@ -144,7 +148,11 @@ class MembershipTest {
     assertEquals(List.of(STAGING), choice.unlistedHosts());
     see(STAGING, "restarted", FIRST, AT_A);
     assertFalse(choice.allows(STAGING));
-    see(STAGING, "restarted", FIRST, new Seat(A.toString(), "restarted", FIRST).with(OURS));
+    see(
+        STAGING,
+        "restarted",
+        FIRST,
+        new PrimaryRecord(A.toString(), "restarted", FIRST).with(OURS));
     assertTrue(choice.allows(STAGING));
   }
 
@@ -158,7 +166,7 @@ class MembershipTest {
 
     ServerRecord next = new ServerRecord(OURS.id(), 100, "shop", List.of(STAGING.toString()));
     Reign adopted = new Reign(1, 2, 100);
-    see(STAGING, "c", adopted, new Seat(STAGING.toString(), "c", adopted).with(next));
+    see(STAGING, "c", adopted, new PrimaryRecord(STAGING.toString(), "c", adopted).with(next));
     assertTrue(choice.allows(STAGING));
     choice.onKeptRecord(OURS);
     start(A, STAGING);
@@ -181,7 +189,8 @@ class MembershipTest {
   void aSeatReadsBackAsItWasWrittenWhateverItsDatabaseIsCalled() {
     ServerRecord odd =
         ServerRecord.first("17.5", 7, "a b. Record, 'é%\n", List.of("[::1]:5432", "b:1"));
-    Seat seat = new Seat("b:1", "17.5", new Reign(-3, 2, 7), 4, 3, List.of("[::1]:5432"), odd);
+    PrimaryRecord seat =
+        new PrimaryRecord("b:1", "17.5", new Reign(-3, 2, 7), 4, 3, List.of("[::1]:5432"), odd);
     assertEquals(seat, Failovers.parse(seat.text()));
   }
 }

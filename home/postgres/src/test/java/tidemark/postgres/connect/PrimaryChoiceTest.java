@@ -54,8 +54,8 @@ class PrimaryChoiceTest {
     choice.onPrimary(host, new Primary("copy", reign, true, seat(original, "original", reign)));
   }
 
-  private static Seat seat(Host host, String server, Reign reign) {
-    return new Seat(host.toString(), server, reign);
+  private static PrimaryRecord seat(Host host, String server, Reign reign) {
+    return new PrimaryRecord(host.toString(), server, reign);
   }
 
   private void assertNeitherIsUsed() {
@@ -170,7 +170,7 @@ class PrimaryChoiceTest {
   }
 
   private void seeBPromotedWithoutTheAdoption(boolean hasSeat) {
-    Seat inherited = hasSeat ? seat(A, "a", new Reign(1, 1)) : null;
+    PrimaryRecord inherited = hasSeat ? seat(A, "a", new Reign(1, 1)) : null;
     choice.onPrimary(B, new Primary("b", new Reign(1, 2), false, inherited));
   }
 

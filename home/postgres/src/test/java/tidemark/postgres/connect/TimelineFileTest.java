@@ -15,7 +15,7 @@ class TimelineFileTest {
     TimelineFile file = new TimelineFile(folder, url);
     file.keep();
     Path obstacle = Files.createDirectory(folder.resolve("TIMELINES.new"));
-    String seat = new Seat("b.invalid:5432", "b", new Reign(1, 2)).text();
+    String seat = new PrimaryRecord("b.invalid:5432", "b", new Reign(1, 2)).text();
     new Failovers(url).add(seat);
     Files.delete(obstacle);
     Path saved = folder.resolve("TIMELINES");

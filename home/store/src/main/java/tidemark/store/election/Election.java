@@ -13,8 +13,8 @@ import tidemark.core.Scheduler;
 import tidemark.net.Members;
 import tidemark.net.Network;
 import tidemark.net.Peer;
-import tidemark.store.commit.Replica;
 import tidemark.store.intake.RemoteUpstream;
+import tidemark.store.replica.Replica;
 import tidemark.store.state.ReplicatedLog;
 
 /**

@@ -16,12 +16,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import tidemark.core.Metrics;
-import tidemark.store.commit.BuiltInReplica;
-import tidemark.store.commit.Replica;
+import tidemark.store.IdleUpstream;
 import tidemark.store.election.DiskCopy;
 import tidemark.store.election.Election;
 import tidemark.store.files.Backups;
 import tidemark.store.files.DataDirectory;
+import tidemark.store.replica.Replica;
 import tidemark.store.rows.Environment;
 import tidemark.store.rows.Storage;
 import tidemark.store.rows.StoreLimits;
@@ -47,7 +47,8 @@ class DamagedFilesTest {
     World world = new World(1);
     Environment environment =
         Environment.on(world.start("db-1", "home"), () -> 1, world.newRandom());
-    Replica replica = BuiltInReplica.of("db-1", environment, StoreLimits.DEFAULT, Metrics.NONE);
+    Replica replica =
+        new Replica("db-1", environment, StoreLimits.DEFAULT, Metrics.NONE, new IdleUpstream());
     DiskCopy copy = new DiskCopy(directory, Backups.CACHE_BYTES, replica, () -> {});
     try {
       copy.open((_, _) -> {});

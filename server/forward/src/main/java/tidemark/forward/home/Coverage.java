@@ -2,6 +2,7 @@ package tidemark.forward.home;
 
 import static tidemark.core.Scheduler.MILLIS;
 
+import tidemark.core.Promises;
 import tidemark.core.Scheduler;
 import tidemark.forward.link.Conduit;
 import tidemark.forward.link.Piece;
@@ -12,7 +13,7 @@ import tidemark.forward.link.Piece;
  */
 final class Coverage {
   /** After this, the bound on staleness has every read reflect a write, with no token. */
-  private static final long COVERED_NANOS = 2_100 * MILLIS;
+  private static final long COVERED_NANOS = Promises.COVERED_NANOS;
 
   /** A token costs PostgreSQL a query and a commit, so a body that keeps coming shares them. */
   private static final long PERIOD_NANOS = 10 * MILLIS;

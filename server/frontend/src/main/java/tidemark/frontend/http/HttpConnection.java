@@ -24,27 +24,27 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.builtin.session.Identity;
+import tidemark.builtin.session.LoopSharing;
+import tidemark.builtin.session.ParserTask;
+import tidemark.builtin.session.Parsers;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.clients.Client;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;
-import tidemark.frontend.clients.Turn;
 import tidemark.frontend.http.HttpRoute.Response;
 import tidemark.frontend.http.RequestReader.Received;
-import tidemark.frontend.routing.Logins;
-import tidemark.frontend.routing.builtin.Courtesy;
-import tidemark.frontend.routing.builtin.Errand;
-import tidemark.frontend.routing.builtin.Identity;
-import tidemark.frontend.routing.builtin.Parsers;
-import tidemark.frontend.routing.requests.LoopShare;
-import tidemark.frontend.routing.session.ClientSession;
-import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.security.Users;
-import tidemark.frontend.uplink.Uplink;
 import tidemark.passthrough.wire.PostgresLogin;
+import tidemark.session.Logins;
+import tidemark.session.base.ClientSession;
+import tidemark.session.base.Routing;
+import tidemark.session.requests.LoopShare;
+import tidemark.session.requests.Turn;
+import tidemark.session.uplink.Uplink;
 
 /** Answers one connection's requests, one at a time and in order. */
 final class HttpConnection extends ChannelInboundHandlerAdapter implements Client {
@@ -65,7 +65,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   private final ArrayDeque<Object> waiting = new ArrayDeque<>();
 
   /** The reading of a long body. */
-  private @Nullable Errand<HttpQuery.Asked> reading;
+  private @Nullable ParserTask<HttpQuery.Asked> reading;
 
   private Clients.@Nullable Account account;
   private long waitingBytes;
@@ -337,26 +337,26 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     }
     Runnable takeBack =
         () -> {
-          Errand<HttpQuery.Asked> done = Objects.requireNonNull(reading);
+          ParserTask<HttpQuery.Asked> done = Objects.requireNonNull(reading);
           reading = null;
           then.accept(done.get());
         };
     reading =
-        new Errand<>(
-            courtesy(),
+        new ParserTask<>(
+            sharing(),
             port.sessions::nowNanos,
             body.length,
             () -> HttpQuery.Asked.read(body, null),
             () -> later(takeBack));
   }
 
-  private Courtesy courtesy() {
-    return new Courtesy(this::yieldTurn, port.parsers, channel.eventLoop());
+  private LoopSharing sharing() {
+    return new LoopSharing(this::yieldTurn, port.parsers, channel.eventLoop());
   }
 
   private void startQuery(Identity identity, HttpQuery.Asked asked) {
     startQuery(
-        port.sessions.open(identity, asked.settings(), () -> true, this::wake, courtesy()), asked);
+        port.sessions.open(identity, asked.settings(), () -> true, this::wake, sharing()), asked);
   }
 
   private void startRoutedQuery(Routing routing, String database, Received request) {

@@ -8,15 +8,15 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tidemark.builtin.session.Parsers;
+import tidemark.builtin.session.Sessions;
 import tidemark.core.SqlException;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;
 import tidemark.frontend.http.HttpRoute.Response;
-import tidemark.frontend.routing.builtin.Parsers;
-import tidemark.frontend.routing.builtin.Sessions;
-import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.security.Security;
 import tidemark.origin.Backend;
+import tidemark.session.base.Routing;
 
 /** HTTP/1.1, or with security HTTPS, on each channel that it is given. All share one thread. */
 public final class HttpPort extends ChannelInitializer<Channel> {

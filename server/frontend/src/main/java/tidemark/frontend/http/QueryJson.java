@@ -12,7 +12,7 @@ import tidemark.core.Comparisons;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.http.HttpRoute.Response;
-import tidemark.frontend.routing.state.State;
+import tidemark.session.state.State;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tidemark.frontend.routing.session.SiteSessions;
+import tidemark.session.base.SiteSessions;
 
 /** The keys with which a node's SQL sessions can be signalled, from any of its event loops. */
 final class CancelKeys implements SiteSessions {

@@ -13,9 +13,9 @@ import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.Scheduler;
 import tidemark.frontend.postgres.CancelKeys.SessionKey;
-import tidemark.frontend.routing.session.SiteSessions.Signal;
 import tidemark.net.Network;
 import tidemark.net.Peer;
+import tidemark.session.base.SiteSessions.Signal;
 
 /**
  * Takes a signal to the node of the site that has its session. It comes on a connection of its own,

@@ -21,12 +21,12 @@ import tidemark.frontend.clients.Bypass;
 import tidemark.frontend.clients.Client;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;
-import tidemark.frontend.clients.Turn;
-import tidemark.frontend.routing.requests.Step;
-import tidemark.frontend.routing.session.ClientSession;
-import tidemark.frontend.routing.session.Repeats;
-import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.session.base.ClientSession;
+import tidemark.session.base.Repeats;
+import tidemark.session.requests.Step;
+import tidemark.session.requests.Turn;
+import tidemark.session.wire.Output;
 
 /** Joins a logged-in client's session to its socket, with back-pressure both ways. */
 final class Connection extends ChannelInboundHandlerAdapter implements Client {

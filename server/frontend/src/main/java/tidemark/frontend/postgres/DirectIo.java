@@ -7,7 +7,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
-import tidemark.frontend.wire.Output;
+import tidemark.session.wire.Output;
 
 /**
  * Passes short requests and replies straight from and to the kernel. Netty's way, with a pooled

@@ -20,6 +20,8 @@ import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.builtin.session.Identity;
+import tidemark.builtin.session.LoopSharing;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
@@ -27,21 +29,19 @@ import tidemark.core.TextFormat;
 import tidemark.frontend.clients.Client;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;
-import tidemark.frontend.routing.Logins;
-import tidemark.frontend.routing.Router;
-import tidemark.frontend.routing.builtin.Courtesy;
-import tidemark.frontend.routing.builtin.Identity;
-import tidemark.frontend.routing.session.ClientSession;
-import tidemark.frontend.routing.session.SiteSessions.Signal;
 import tidemark.frontend.security.Login;
 import tidemark.frontend.security.ScramExchange;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.security.Users;
-import tidemark.frontend.uplink.Uplink;
-import tidemark.frontend.wire.Fields;
-import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
+import tidemark.session.Logins;
+import tidemark.session.Router;
+import tidemark.session.base.ClientSession;
+import tidemark.session.base.SiteSessions.Signal;
+import tidemark.session.uplink.Uplink;
+import tidemark.session.wire.Fields;
+import tidemark.session.wire.Output;
 
 /**
  * Takes a connection up to its first ReadyForQuery, and then makes way for a {@link Connection}.
@@ -459,15 +459,15 @@ final class Handshake extends ByteToMessageDecoder implements Client {
     requireNotDraining();
     Identity identity = new Identity(options.user, mayWrite, port.cancelKeys.newProcessId());
     Connection connection = new Connection(port, channel, Objects.requireNonNull(account));
-    Courtesy courtesy =
-        new Courtesy(() -> connection.wakeAfter(0), port.parsers, channel.eventLoop());
+    LoopSharing sharing =
+        new LoopSharing(() -> connection.wakeAfter(0), port.parsers, channel.eventLoop());
     ClientSession<?> session =
         port.sessions.open(
             identity,
             options.settings,
             () -> port.mode() == Uplink.Mode.BUILT_IN,
             connection::wake,
-            courtesy);
+            sharing);
     handOver(connection, session, identity.processId());
     endIfMistaken(connection);
   }

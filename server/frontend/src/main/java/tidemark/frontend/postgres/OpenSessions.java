@@ -14,8 +14,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.clients.Clients;
-import tidemark.frontend.routing.Router;
-import tidemark.frontend.routing.session.ClientSession;
+import tidemark.session.Router;
+import tidemark.session.base.ClientSession;
 import tidemark.sql.Limits;
 import tidemark.sql.Names;
 

@@ -7,18 +7,18 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tidemark.builtin.session.Parsers;
+import tidemark.builtin.session.Sessions;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.frontend.clients.Bypass;
 import tidemark.frontend.clients.Clients;
-import tidemark.frontend.routing.builtin.Parsers;
-import tidemark.frontend.routing.builtin.Sessions;
-import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.security.Security;
-import tidemark.frontend.uplink.Uplink;
-import tidemark.frontend.wire.Output;
 import tidemark.net.Network;
 import tidemark.net.Peer;
+import tidemark.session.base.Routing;
+import tidemark.session.uplink.Uplink;
+import tidemark.session.wire.Output;
 
 /** The PostgreSQL protocol, version 3, on each channel that it is given. All share one thread. */
 public final class SqlPort extends ChannelInitializer<Channel> {

@@ -9,11 +9,11 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tidemark.builtin.session.Identity;
 import tidemark.core.Comparisons;
 import tidemark.core.SqlException;
-import tidemark.frontend.routing.builtin.Identity;
-import tidemark.frontend.routing.state.State;
-import tidemark.frontend.wire.Fields;
+import tidemark.session.state.State;
+import tidemark.session.wire.Fields;
 
 /** Reads a start-up message's parameters. */
 final class StartupOptions {

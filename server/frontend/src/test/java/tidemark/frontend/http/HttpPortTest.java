@@ -19,15 +19,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.builtin.session.Sessions;
 import tidemark.core.Metrics;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.FakeBackend;
 import tidemark.frontend.clients.Clients;
-import tidemark.frontend.routing.builtin.Sessions;
-import tidemark.frontend.routing.session.Routing;
-import tidemark.frontend.uplink.RehearsalUplink;
-import tidemark.frontend.uplink.Uplink;
+import tidemark.session.base.Routing;
+import tidemark.session.uplink.RehearsalUplink;
+import tidemark.session.uplink.Uplink;
 
 class HttpPortTest {
   private final FakeBackend backend = FakeBackend.withHotels();

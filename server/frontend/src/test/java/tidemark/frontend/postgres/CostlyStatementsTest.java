@@ -12,10 +12,10 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tidemark.builtin.session.Sessions;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
 import tidemark.frontend.clients.Clients;
-import tidemark.frontend.routing.builtin.Sessions;
 
 /** What would keep an event loop for long is cut up, or done elsewhere. */
 class CostlyStatementsTest extends WireTest {
@@ -23,19 +23,19 @@ class CostlyStatementsTest extends WireTest {
   private static final String IDS = "{" + "7,".repeat(40_000) + "1}";
   private static final String COSTLY = "SELECT length(repeat('ab', 1000000))";
 
-  private final ArrayDeque<Runnable> errands = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> parserTasks = new ArrayDeque<>();
 
   private Wire withErrands() {
     SqlPort own = port(10, 1 << 30);
-    own.parseOn((_, work) -> errands.add(work));
+    own.parseOn((_, work) -> parserTasks.add(work));
     return Wire.connect(own);
   }
 
   private String afterErrands(Wire wire) {
     List<String> heard = new ArrayList<>(List.of(wire.send()));
-    assertFalse(errands.isEmpty());
-    while (!errands.isEmpty()) {
-      errands.remove().run();
+    assertFalse(parserTasks.isEmpty());
+    while (!parserTasks.isEmpty()) {
+      parserTasks.remove().run();
       heard.add(wire.receive());
     }
     heard.removeIf(String::isEmpty);
@@ -101,7 +101,7 @@ class CostlyStatementsTest extends WireTest {
     Wire wire = withErrands();
     assertEquals("1", wire.run(ANY, IDS).sync().send());
     nowNanos += 3 * Scheduler.SECONDS;
-    errands.remove().run();
+    parserTasks.remove().run();
     assertEquals("E(53000) Z(I)", wire.receive());
   }
 

@@ -12,10 +12,10 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import tidemark.builtin.session.Sessions;
 import tidemark.core.Metrics;
 import tidemark.frontend.FakeBackend;
 import tidemark.frontend.clients.Clients;
-import tidemark.frontend.routing.builtin.Sessions;
 
 /** Messages behind a Flush never take the fast path, and must get the very same answers. */
 class RepeatsTest extends WireTest {

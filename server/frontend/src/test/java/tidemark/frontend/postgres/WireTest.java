@@ -1,10 +1,10 @@
 package tidemark.frontend.postgres;
 
 import java.util.SplittableRandom;
+import tidemark.builtin.session.Sessions;
 import tidemark.core.Metrics;
 import tidemark.frontend.FakeBackend;
 import tidemark.frontend.clients.Clients;
-import tidemark.frontend.routing.builtin.Sessions;
 
 /** A connection to a node whose database has three hotels. */
 abstract class WireTest {

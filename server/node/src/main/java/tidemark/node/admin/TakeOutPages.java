@@ -8,6 +8,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.Promises;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.frontend.http.HttpRoute;
@@ -28,7 +29,7 @@ public final class TakeOutPages {
   private static final long PATIENCE_NANOS = 20 * Scheduler.SECONDS;
 
   /** The bound on staleness. No site answers by a catalog that was replaced longer ago. */
-  private static final long SPREADING_NANOS = 2 * Scheduler.SECONDS;
+  private static final long SPREADING_NANOS = Promises.STALENESS_NANOS;
 
   private static final Pattern QUERY = Pattern.compile("(?is)[( ]*(select|with|values|table)\\b.*");
 

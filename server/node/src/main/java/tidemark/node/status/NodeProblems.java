@@ -22,10 +22,10 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tidemark.frontend.queries.RefusedSaves;
 import tidemark.node.status.NodeState.Lag;
 import tidemark.node.status.NodeState.State;
 import tidemark.node.status.Problem.Severity;
+import tidemark.session.queries.RefusedSaves;
 
 /** Says what is wrong with nodes. Those of a site that have the same trouble share a sentence. */
 final class NodeProblems {

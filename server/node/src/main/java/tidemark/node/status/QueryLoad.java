@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import tidemark.frontend.queries.Figures;
-import tidemark.frontend.queries.Kind;
-import tidemark.frontend.queries.Place;
+import tidemark.session.queries.Figures;
+import tidemark.session.queries.Kind;
+import tidemark.session.queries.Place;
 
 /**
  * How a statement shape has fared lately, on all the nodes that report it.

@@ -2,7 +2,7 @@ package tidemark.node.status;
 
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
-import tidemark.frontend.queries.Figures;
+import tidemark.session.queries.Figures;
 
 /**
  * How a statement shape fares on one node.

@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.Keys;
-import tidemark.frontend.queries.Figures;
-import tidemark.frontend.queries.RefusedSaves;
-import tidemark.frontend.queries.Waits;
 import tidemark.net.Peer;
 import tidemark.postgres.admin.StandbyRisk;
 import tidemark.postgres.mirror.MirrorStatus;
+import tidemark.session.queries.Figures;
+import tidemark.session.queries.RefusedSaves;
+import tidemark.session.queries.Waits;
 
 /** A node's last second. {@link NodeState} says what its parts mean. */
 record Report(

@@ -9,10 +9,10 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
-import tidemark.frontend.queries.Figures;
-import tidemark.frontend.queries.QueryStatistics;
 import tidemark.net.Peer;
 import tidemark.node.status.NodeState.State;
+import tidemark.session.queries.Figures;
+import tidemark.session.queries.QueryStatistics;
 import tidemark.sql.syntax.Redaction;
 
 /** Turns a node's running totals into a report on the time since the last one. */

@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.Scheduler;
-import tidemark.frontend.queries.Figures;
-import tidemark.frontend.queries.QueryStatistics;
 import tidemark.net.Network;
 import tidemark.net.Peer;
+import tidemark.session.queries.Figures;
+import tidemark.session.queries.QueryStatistics;
 
 /**
  * Asks a site's other caches for their figures when a client reads {@code tidemark.queries}. One

@@ -4,8 +4,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
-import tidemark.frontend.queries.Figures;
-import tidemark.frontend.queries.Waits;
+import tidemark.session.queries.Figures;
+import tidemark.session.queries.Waits;
 
 /**
  * What a site's clients have waited for in about the last two minutes. Both lists have the longest

@@ -11,11 +11,11 @@ import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
-import tidemark.frontend.queries.QueryStatistics;
 import tidemark.net.Network;
 import tidemark.net.Network.Lane;
 import tidemark.net.Network.Service;
 import tidemark.net.Peer;
+import tidemark.session.queries.QueryStatistics;
 
 /**
  * Lets any node's status page show the whole cluster. Every node reports to the leading replica

@@ -8,12 +8,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.core.Scheduler;
-import tidemark.frontend.queries.Cause;
-import tidemark.frontend.queries.Kind;
-import tidemark.frontend.queries.Place;
-import tidemark.frontend.queries.Tally;
-import tidemark.frontend.routing.text.Reasons;
 import tidemark.net.Peer;
+import tidemark.session.queries.Cause;
+import tidemark.session.queries.Kind;
+import tidemark.session.queries.Place;
+import tidemark.session.queries.Tally;
+import tidemark.session.text.Reasons;
 import tidemark.testkit.World;
 
 /** Hundreds of caches each send a report to the leader every second. */

@@ -12,15 +12,15 @@ import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Reign;
 import tidemark.core.Scheduler;
-import tidemark.frontend.queries.Cause;
-import tidemark.frontend.queries.Kind;
-import tidemark.frontend.queries.Place;
 import tidemark.net.Peer;
 import tidemark.node.status.NodeState.Lag;
 import tidemark.node.status.NodeState.State;
 import tidemark.postgres.admin.Slot;
 import tidemark.postgres.mirror.MirrorStatus;
 import tidemark.postgres.mirror.MirrorStatus.TableStatus;
+import tidemark.session.queries.Cause;
+import tidemark.session.queries.Kind;
+import tidemark.session.queries.Place;
 import tidemark.sql.catalog.TakenOut;
 import tidemark.testkit.World;
 

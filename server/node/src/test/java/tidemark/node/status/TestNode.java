@@ -13,10 +13,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
-import tidemark.frontend.queries.QueryStatistics;
-import tidemark.frontend.queries.Tallies;
 import tidemark.net.Peer;
 import tidemark.postgres.mirror.MirrorStatus;
+import tidemark.session.queries.QueryStatistics;
+import tidemark.session.queries.Tallies;
 import tidemark.testkit.SimNode;
 import tidemark.testkit.World;
 

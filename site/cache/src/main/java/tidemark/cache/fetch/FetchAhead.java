@@ -48,7 +48,7 @@ final class FetchAhead {
   private static final int MAX_AWAITED = 16_384;
 
   /** A gap that its owner should have by some time. */
-  private record Awaited(Errand errand, KeyRange gap, long dueNanos) {}
+  private record Awaited(BlockFetch blockFetch, KeyRange gap, long dueNanos) {}
 
   private final CacheParts parts;
   private final HeldRows rows;
@@ -262,17 +262,17 @@ final class FetchAhead {
     }
     // In a cold site nobody has anything, and waiting to hear so would hold up every block.
     boolean owned = parts.placement().owner(hash) == null;
-    Odds odds = owned ? index.backedUp : index.atOwners;
+    FailureBackoff backoff = owned ? index.backedUp : index.atOwners;
     Peer neighbour = parts.placement().source(hash);
     // A copy only saves a hop, and must not hold up a block that the whole site lacks.
     boolean mayAsk = mayAskNeighbour() && (owned || !isBringing(index));
     boolean isMoving = !Objects.equals(neighbour, parts.placement().bestNeighbour(hash));
-    if (neighbour != null && mayAsk && (isMoving || odds.isWorthTrying())) {
-      askNeighbour(neighbour, new Errand(index, hash), gap, odds);
+    if (neighbour != null && mayAsk && (isMoving || backoff.isWorthTrying())) {
+      askNeighbour(neighbour, new BlockFetch(index, hash), gap, backoff);
     } else if (owned) {
-      fromHome.add(new Errand(index, hash), gap);
+      fromHome.add(new BlockFetch(index, hash), gap);
     } else if (areRowsComing()) {
-      await(new Errand(index, hash), gap);
+      await(new BlockFetch(index, hash), gap);
     }
   }
 
@@ -281,62 +281,64 @@ final class FetchAhead {
     return fromHome.awaitsReplies() || isInColdSite.getAsBoolean();
   }
 
-  private void await(Errand errand, KeyRange gap) {
-    if (awaited.size() < MAX_AWAITED && plan.includes(errand.index, errand.blockHash)) {
-      awaited.addLast(new Awaited(errand, gap, parts.scheduler().nowNanos() + OWNER_DELAY_NANOS));
+  private void await(BlockFetch blockFetch, KeyRange gap) {
+    if (awaited.size() < MAX_AWAITED && plan.includes(blockFetch.index, blockFetch.blockHash)) {
+      awaited.addLast(
+          new Awaited(blockFetch, gap, parts.scheduler().nowNanos() + OWNER_DELAY_NANOS));
     } else {
-      errand.onPiece(0);
+      blockFetch.onPiece(0);
     }
   }
 
   private void askOwner(Awaited piece) {
-    Peer owner = parts.placement().owner(piece.errand.blockHash);
+    Peer owner = parts.placement().owner(piece.blockFetch.blockHash);
     if (owner == null || stock.isCrowded(piece.gap.indexId())) {
-      piece.errand.onPiece(0);
+      piece.blockFetch.onPiece(0);
     } else {
       // This says nothing of the odds for a block that is asked for at once.
-      askNeighbour(owner, piece.errand, piece.gap, new Odds());
+      askNeighbour(owner, piece.blockFetch, piece.gap, new FailureBackoff());
     }
   }
 
-  private void askNeighbour(Peer neighbour, Errand errand, KeyRange gap, Odds odds) {
+  private void askNeighbour(
+      Peer neighbour, BlockFetch blockFetch, KeyRange gap, FailureBackoff backoff) {
     neighbourRequests++;
     copiesLeft -= NEIGHBOUR_COPY_COST;
     fetcher.aheadFromNeighbour(
         neighbour,
-        errand.index.order(gap),
+        blockFetch.index.order(gap),
         round,
         outcome -> {
           neighbourRequests--;
-          errand.index.onOutcome(outcome);
+          blockFetch.index.onOutcome(outcome);
           List<KeyRange> rest = outcome.rest();
-          odds.record(rest != null);
+          backoff.record(rest != null);
           if (rest == null) {
-            onRefusal(neighbour, errand, gap);
+            onRefusal(neighbour, blockFetch, gap);
             return;
           }
           wake();
-          List<KeyRange> gaps = stock.gapsOf(errand.index, rest, round);
-          errand.onPiece(gaps.size());
+          List<KeyRange> gaps = stock.gapsOf(blockFetch.index, rest, round);
+          blockFetch.onPiece(gaps.size());
           if (gaps.size() == 1) {
-            askNeighbour(neighbour, errand, gaps.getFirst(), odds);
+            askNeighbour(neighbour, blockFetch, gaps.getFirst(), backoff);
           } else {
             // Home has cut these for the owner, which is fetching them side by side.
             gaps.forEach(
                 piece ->
-                    awaited.addFirst(new Awaited(errand, piece, parts.scheduler().nowNanos())));
+                    awaited.addFirst(new Awaited(blockFetch, piece, parts.scheduler().nowNanos())));
           }
         });
   }
 
-  private void onRefusal(Peer neighbour, Errand errand, KeyRange gap) {
-    Peer owner = parts.placement().owner(errand.blockHash);
+  private void onRefusal(Peer neighbour, BlockFetch blockFetch, KeyRange gap) {
+    Peer owner = parts.placement().owner(blockFetch.blockHash);
     if (owner == null) {
-      fromHome.add(errand, gap);
+      fromHome.add(blockFetch, gap);
     } else if (!owner.equals(neighbour) || areRowsComing()) {
-      await(errand, gap);
+      await(blockFetch, gap);
     } else {
-      errand.onPiece(0);
+      blockFetch.onPiece(0);
     }
   }
 }

@@ -27,7 +27,7 @@ final class HomeErrands {
   /** After that, a piece is left for the next round to find. */
   private static final int MAX_TRIES = 3;
 
-  private record Piece(Errand errand, KeyRange range, int tries) {}
+  private record Piece(BlockFetch blockFetch, KeyRange range, int tries) {}
 
   private final CacheParts parts;
   private final Stock stock;
@@ -52,8 +52,8 @@ final class HomeErrands {
             Long.hashCode(parts.scheduler().nowNanos()));
   }
 
-  void add(Errand errand, KeyRange gap) {
-    queue.addLast(new Piece(errand, gap, 0));
+  void add(BlockFetch blockFetch, KeyRange gap) {
+    queue.addLast(new Piece(blockFetch, gap, 0));
   }
 
   int queued() {
@@ -113,25 +113,25 @@ final class HomeErrands {
 
   private static Extract.Order order(Piece piece) {
     return piece.tries == 0
-        ? piece.errand.index.order(piece.range)
+        ? piece.blockFetch.index.order(piece.range)
         : new Extract.Order(piece.range, Extract.Content.ROWS);
   }
 
   private void settle(Piece piece, RowFetcher.Outcome outcome) {
-    IndexPlan index = piece.errand.index;
+    IndexPlan index = piece.blockFetch.index;
     index.onOutcome(outcome);
     List<KeyRange> rest = outcome.rest();
     int tries = rest == null ? piece.tries + 1 : 0;
     boolean goesOn =
         tries < MAX_TRIES
-            && index.share.hasRoomFor(piece.errand.blockHash)
+            && index.share.hasRoomFor(piece.blockFetch.blockHash)
             && !stock.isCrowded(index.held.id());
     List<KeyRange> gaps =
         goesOn
             ? stock.gapsOf(index, rest == null ? List.of(piece.range) : rest, round.getAsInt())
             : List.of();
     // The last piece may be long, and so is asked for first.
-    gaps.forEach(gap -> queue.addFirst(new Piece(piece.errand, gap, tries)));
-    piece.errand.onPiece(gaps.size());
+    gaps.forEach(gap -> queue.addFirst(new Piece(piece.blockFetch, gap, tries)));
+    piece.blockFetch.onPiece(gaps.size());
   }
 }

@@ -46,14 +46,14 @@ final class IndexPlan {
   /**
    * Whether neighbours turn out to have the blocks that this node owns, and those that they own.
    */
-  final Odds backedUp = new Odds();
+  final FailureBackoff backedUp = new FailureBackoff();
 
-  final Odds atOwners = new Odds();
+  final FailureBackoff atOwners = new FailureBackoff();
 
   /** Whether neighbours turn out to have all the ranges that a query lacks, when those are many. */
-  final Odds gathered = new Odds();
+  final FailureBackoff gathered = new FailureBackoff();
 
-  /** The hashes of the blocks that have an {@link Errand}, so that none is asked for twice. */
+  /** The hashes of the blocks that have an {@link BlockFetch}, so that none is asked for twice. */
   final Set<Long> underWay = new HashSet<>();
 
   /** Whether the rows of one first column have proved too many to fetch together. */
@@ -74,7 +74,7 @@ final class IndexPlan {
   long layoutAskedTs;
 
   /** Whether the rows of fetched keys turn out to be held. */
-  private final Odds rowsFound = new Odds();
+  private final FailureBackoff rowsFound = new FailureBackoff();
 
   private long mostBytes;
   private long progressNanos;

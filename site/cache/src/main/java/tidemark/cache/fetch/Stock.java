@@ -90,7 +90,7 @@ final class Stock {
     }
     if (!rows.holdsStartOf(gap)) {
       if (disk.holdsStartOf(gap)) {
-        load(disk, new Errand(index, blockHash), gap, round, onProgress);
+        load(disk, new BlockFetch(index, blockHash), gap, round, onProgress);
       }
       return disk.holdsStartOf(gap);
     }
@@ -101,7 +101,8 @@ final class Stock {
     return true;
   }
 
-  private void load(DiskTier disk, Errand errand, KeyRange gap, int round, Runnable onProgress) {
+  private void load(
+      DiskTier disk, BlockFetch blockFetch, KeyRange gap, int round, Runnable onProgress) {
     loads++;
     disk.read(
         history.id(),
@@ -114,9 +115,9 @@ final class Stock {
                   ? null
                   : new KeyRange(gap.indexId(), slices.getFirst().range().high(), gap.high());
           if (rest != null && rest.contains(rest.low()) && !isCrowded(gap.indexId())) {
-            load(disk, errand, rest, round, onProgress);
+            load(disk, blockFetch, rest, round, onProgress);
           } else {
-            errand.onPiece(0);
+            blockFetch.onPiece(0);
           }
           onProgress.run();
         });

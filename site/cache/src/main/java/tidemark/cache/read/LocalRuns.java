@@ -93,8 +93,8 @@ final class LocalRuns {
   }
 
   private LongPredicate briefly() {
-    Patience patience = Patience.ofLoop(scheduler);
-    return work -> !isPressed.getAsBoolean() && patience.test(work);
+    RunBudget runBudget = RunBudget.ofLoop(scheduler);
+    return work -> !isPressed.getAsBoolean() && runBudget.test(work);
   }
 
   /** The frontier must have reached the read's floor. */
@@ -102,7 +102,7 @@ final class LocalRuns {
       Lookup lookup,
       Demand demand,
       BooleanSupplier wantsGaps,
-      LongPredicate patience,
+      LongPredicate runBudget,
       StoredRows stored) {
     Frontier frontier = lookup.frontier();
     long ts = demand.pinnedTs != 0 ? demand.pinnedTs : frontier.ts();
@@ -110,7 +110,7 @@ final class LocalRuns {
       return new Attempt.Lacking(List.of());
     }
     HeldSnapshot snapshot =
-        lookup.held().rows.snapshot(frontier.point(), ts, wantsGaps, patience).backedBy(stored);
+        lookup.held().rows.snapshot(frontier.point(), ts, wantsGaps, runBudget).backedBy(stored);
     snapshot.growOnlyIn(LARGE_RUNS);
     try {
       return run(lookup, demand, snapshot, ts);
@@ -182,9 +182,9 @@ final class LocalRuns {
       return null;
     }
     long ts = frontier.ts();
-    LongPredicate patience = stored.mayBlock() ? Patience.ofWorker(scheduler) : briefly();
+    LongPredicate runBudget = stored.mayBlock() ? RunBudget.ofWorker(scheduler) : briefly();
     HeldSnapshot snapshot =
-        held.rows.snapshot(frontier.point(), ts, () -> false, patience).backedBy(stored);
+        held.rows.snapshot(frontier.point(), ts, () -> false, runBudget).backedBy(stored);
     ProvenResult patched;
     try {
       patched = kept.patched(touched, snapshot, ts, snapshot::changedTs);

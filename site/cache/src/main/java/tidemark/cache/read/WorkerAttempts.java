@@ -30,8 +30,8 @@ final class WorkerAttempts {
         newest.catalog().equals(lookup.frontier().catalog())
             ? new Lookup(lookup.held(), newest, lookup.query(), lookup.key(), lookup.kept())
             : lookup;
-    LongPredicate brief = Patience.ofLoop(scheduler);
-    LongPredicate patient = patience(demand, interest);
+    LongPredicate brief = RunBudget.ofLoop(scheduler);
+    LongPredicate patient = runBudget(demand, interest);
     boolean[] overran = {false};
     LongPredicate noting =
         work -> {
@@ -49,11 +49,11 @@ final class WorkerAttempts {
       return new Attempt.TooLong();
     }
     // Its time says nothing of the statement, so only its work can keep it from the loops.
-    LongPredicate patient = patience(demand, interest);
+    LongPredicate patient = runBudget(demand, interest);
     boolean[] overran = {false};
     LongPredicate noting =
         work -> {
-          overran[0] = work > Patience.LOOP_WORK;
+          overran[0] = work > RunBudget.LOOP_WORK;
           return patient.test(work);
         };
     return lookup
@@ -74,11 +74,11 @@ final class WorkerAttempts {
             });
   }
 
-  private LongPredicate patience(Demand demand, Interest interest) {
+  private LongPredicate runBudget(Demand demand, Interest interest) {
     LongPredicate limit =
         demand.call.patienceNanos() > 0
-            ? Patience.ofCall(scheduler, demand.call)
-            : Patience.ofWorker(scheduler);
+            ? RunBudget.ofCall(scheduler, demand.call)
+            : RunBudget.ofWorker(scheduler);
     return limit.and(_ -> interest.isWanted());
   }
 

@@ -15,12 +15,12 @@ import tidemark.net.Peer;
 import tidemark.postgres.mirror.SlotHold;
 import tidemark.simulator.Diary;
 import tidemark.simulator.postgres.Postgres;
-import tidemark.store.commit.Replica;
 import tidemark.store.election.Election;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.RemoteUpstream;
 import tidemark.store.intake.SlotSight;
 import tidemark.store.intake.Upstream;
+import tidemark.store.replica.Replica;
 import tidemark.testkit.SimNode;
 import tidemark.testkit.World;
 

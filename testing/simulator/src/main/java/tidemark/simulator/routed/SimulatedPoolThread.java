@@ -12,7 +12,7 @@ import java.net.UnknownHostException;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import tidemark.gateway.connection.GatewayThread;
+import tidemark.pgclient.connection.GatewayThread;
 import tidemark.postgres.connect.Machine;
 import tidemark.simulator.machine.NodeChannel;
 import tidemark.simulator.postgres.Backend;

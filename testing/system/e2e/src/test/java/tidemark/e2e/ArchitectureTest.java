@@ -39,11 +39,11 @@ class ArchitectureTest {
   /** It runs these too, and hands them their sockets and their threads as well. */
   private static final String[] SIMULATED_WITH_IO =
       packages(
-          "forward.link forward.site forward.home frontend.routing frontend.uplink gateway postgres.mirror postgres.connect postgres.accord");
+          "forward.link forward.site forward.home session builtin.session pgclient gateway postgres.mirror postgres.connect postgres.accord");
 
   /** The real machine, and what the simulator has a model of instead. */
   private static final String REAL_EDGES =
-      ".*[.](RealMachine|PacedSockets|GatewayServer|Pulse|ServerSource|TableDrafts|SeenKeys)([$].*)?";
+      ".*[.](RealMachine|PacedSockets|GatewayServer|HeartbeatSender|ServerSource|TableDrafts|SeenKeys)([$].*)?";
 
   private static final Pattern AMBIENT =
       Pattern.compile(
@@ -74,7 +74,10 @@ class ArchitectureTest {
         "transport",
         "store",
         "postgres",
+        "pgclient",
         "gateway",
+        "builtin",
+        "session",
         "cache",
         "frontend",
         "forward"
@@ -93,7 +96,8 @@ class ArchitectureTest {
     "origin, core sql log results",
     "net, core",
     "passthrough, core net",
-    "gateway, core sql net transport passthrough postgres.connect postgres.catalog postgres.admin postgres.accord",
+    "pgclient, core sql net transport passthrough postgres.connect postgres.catalog postgres.admin postgres.accord",
+    "gateway, core sql net transport passthrough postgres.connect postgres.catalog postgres.admin postgres.accord pgclient",
     "protocol, core sql log results origin net",
     "transport, core net",
     "feed, core sql log origin net protocol",
@@ -108,9 +112,13 @@ class ArchitectureTest {
     "disk, core sql log results origin rows",
     "cache, core sql log results origin net protocol rows disk",
     "forward, core net transport passthrough",
-    "standby, core sql origin net passthrough postgres.connect postgres.catalog gateway",
-    "frontend, core sql log results origin net passthrough",
-    "node, core sql log results origin net protocol transport feed home store postgres rows disk cache standby frontend forward gateway"
+    "standby, core sql origin net passthrough postgres.connect postgres.catalog pgclient",
+    "session, core sql log results origin net passthrough",
+    "builtin.database, core sql log results origin net store",
+    "builtin.session, core sql log results origin net passthrough session",
+    "frontend, core sql log results origin net passthrough session builtin.session",
+    "node, core sql log results origin net protocol transport feed home store postgres rows disk cache standby session builtin frontend forward pgclient gateway",
+    "cli, core sql log origin net protocol transport feed home store postgres disk cache session builtin frontend gateway node bench check"
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String below) {
     noClasses()

@@ -97,7 +97,7 @@ class SlowPlansTest {
       for (int i = 0; i < 3 * MANY; i++) {
         assertEquals("1", far.read(sql.formatted(i)));
       }
-      assertKeepsFew("tidemark.frontend.routing.text.Text", MANY);
+      assertKeepsFew("tidemark.session.text.Text", MANY);
     }
   }
 

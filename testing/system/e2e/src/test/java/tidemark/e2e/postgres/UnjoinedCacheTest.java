@@ -72,7 +72,7 @@ class UnjoinedCacheTest {
     return Long.parseLong(RawClient.valuesIn(client.run("SHOW tidemark.token")));
   }
 
-  /** Four reads that stay at PostgreSQL begin a respite, which holds others back for 3 s. */
+  /** Four reads that stay at PostgreSQL start the throttle, which holds others back for 3 s. */
   @Test
   @Deadline
   void nothingWaitsForASiteThatHasNoCatalog() throws Exception {

@@ -1,2 +1,0 @@
-/** Sockets to PostgreSQL's primary, and the thread that they belong to. */
-package tidemark.gateway.connection;

@@ -1,2 +1,0 @@
-/** PostgreSQL's exchanges of passwords, and the passwords that expire. */
-package tidemark.gateway.passwords;

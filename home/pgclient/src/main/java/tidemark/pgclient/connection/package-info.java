@@ -1,0 +1,2 @@
+/** Sockets to PostgreSQL's primary, and the thread that they belong to. */
+package tidemark.pgclient.connection;

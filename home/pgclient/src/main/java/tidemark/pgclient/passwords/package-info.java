@@ -1,0 +1,2 @@
+/** PostgreSQL's exchanges of passwords, and the passwords that expire. */
+package tidemark.pgclient.passwords;

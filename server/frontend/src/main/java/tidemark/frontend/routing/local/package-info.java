@@ -1,2 +1,0 @@
-/** Answers groups in the site, or says why only PostgreSQL can. */
-package tidemark.frontend.routing.local;

@@ -1,2 +1,0 @@
-/** Passes groups through to PostgreSQL, and follows what they do there. */
-package tidemark.frontend.routing.passage;

@@ -1,2 +1,0 @@
-/** Which queries the site may answer, for which role and under which settings. */
-package tidemark.frontend.routing.proofs;

@@ -1,2 +1,0 @@
-/** What a session is in the site, and what its client has been told of that. */
-package tidemark.frontend.routing.state;

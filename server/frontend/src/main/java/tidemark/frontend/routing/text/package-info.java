@@ -1,2 +1,0 @@
-/** What a statement's words show, before any catalog or session is asked. */
-package tidemark.frontend.routing.text;

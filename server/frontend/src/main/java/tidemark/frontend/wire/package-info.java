@@ -1,2 +1,0 @@
-/** Reads and writes the messages of the PostgreSQL protocol. It knows no conversation. */
-package tidemark.frontend.wire;

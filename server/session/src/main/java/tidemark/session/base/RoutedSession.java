@@ -1,0 +1,93 @@
+package tidemark.session.base;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import tidemark.core.Scheduler;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.session.requests.WaitingMessage;
+import tidemark.session.saves.SessionReads;
+import tidemark.session.saves.SiteRead;
+import tidemark.session.state.State;
+import tidemark.session.uplink.LoginShare;
+import tidemark.session.wire.Inbox;
+
+/** A client's session, as both its runs in the site and its passage to PostgreSQL see it. */
+public abstract class RoutedSession extends ClientSession<WaitingMessage> {
+  /** A longer group is passed through as it comes. */
+  private static final Inbox.Limits LIMITS = new Inbox.Limits(4_096, 1 << 20, 1 << 30);
+
+  private static final long POLL_NANOS = 2 * Scheduler.MILLIS;
+
+  public final Routing routing;
+  public final LoginShare admission;
+  public final SessionReads reads;
+
+  private long triedNanos;
+
+  private final long loginNanos;
+  private boolean willWake;
+  private long fetchedBytes;
+  public final LongConsumer onFetchedBytes = bytes -> fetchedBytes += bytes;
+
+  protected RoutedSession(Routing routing, LoginShare admission, State initial, Runnable wake) {
+    super(initial, LIMITS, wake);
+    this.routing = routing;
+    this.admission = admission;
+    loginNanos = routing.nowNanos();
+    reads =
+        new SessionReads(routing.sweep, admission.login().user(), () -> state.transactionsEnded);
+  }
+
+  protected final void beginTry(long nowNanos) {
+    triedNanos = nowNanos;
+  }
+
+  /** When the turn came of the group that is being tried in the site. */
+  public final long triedNanos() {
+    return triedNanos;
+  }
+
+  /** A little short, since home's clock may run at another pace. */
+  public final long ageNanos() {
+    long nanos = routing.nowNanos() - loginNanos;
+    return nanos - nanos / 1_000;
+  }
+
+  @Override
+  protected final WaitingMessage read(FramedMessage message) {
+    WaitingMessage waiting = new WaitingMessage(message, routing.texts);
+    waiting.cameNanos = "QEF".indexOf(waiting.type) >= 0 ? routing.nowNanos() : 0;
+    return waiting;
+  }
+
+  /** Of the results that queued requests have fetched. */
+  protected final long fetchedBytes() {
+    return fetchedBytes;
+  }
+
+  /** The site has answered a query of tables. */
+  public final void onAnswered(SiteRead read) {
+    if (routing.checksReads) {
+      reads.add(read);
+    }
+  }
+
+  /** For a wait on the log, which tells nobody when it has moved. */
+  public final void wakeSoon() {
+    if (!willWake) {
+      willWake = true;
+      Runnable look =
+          () -> {
+            willWake = false;
+            wake.run();
+          };
+      var _ = routing.loop.schedule(look, POLL_NANOS, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  /** A group has failed for want of home. */
+  public abstract void onGivingUp();
+
+  /** PostgreSQL has begun to count the session as idle. */
+  public abstract void onPostgresReady();
+}

@@ -1,0 +1,2 @@
+/** PostgreSQL's own answers, which the site keeps. */
+package tidemark.session.kept;

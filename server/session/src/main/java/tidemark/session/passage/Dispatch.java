@@ -1,0 +1,124 @@
+package tidemark.session.passage;
+
+import java.util.List;
+import tidemark.origin.LogSight;
+import tidemark.passthrough.wire.Awaited;
+import tidemark.passthrough.wire.Note;
+import tidemark.session.base.RoutedSession;
+import tidemark.session.base.Routing;
+import tidemark.session.requests.Portals;
+import tidemark.session.requests.WaitingMessage;
+import tidemark.session.state.State;
+import tidemark.session.state.SuspendedPortal;
+import tidemark.session.text.Text;
+import tidemark.session.text.Traits;
+
+/** Keeps a {@link Passage}'s records of each request, as {@link Outbound} writes it. */
+final class Dispatch {
+
+  private final Passage passage;
+  private final RoutedSession client;
+  private final Awaited<Outbound.Sent> awaited;
+  private final Outbound outbound;
+  private final Recorder recorder;
+  private final Settlement settlement;
+
+  Dispatch(
+      Passage passage,
+      RoutedSession client,
+      Awaited<Outbound.Sent> awaited,
+      Outbound outbound,
+      Recorder recorder,
+      Settlement settlement) {
+    this.passage = passage;
+    this.client = client;
+    this.awaited = awaited;
+    this.outbound = outbound;
+    this.recorder = recorder;
+    this.settlement = settlement;
+  }
+
+  void write(List<WaitingMessage> requests, PassReason why, State state) {
+    outbound.foresee(requests);
+    for (WaitingMessage request : requests) {
+      if (!passage.isInGroup && !request.isOfCopy() && request.type != 'H') {
+        outbound.beginGroup(requests, state);
+        SuspendedPortal.among(state.portals).forEach(this::handOver);
+        passage.isInGroup = true;
+      }
+      outbound.handOverPortal(request, state);
+      if (settlement.presumptions.hasAny() && outbound.mayCommitEarlier(request)) {
+        outbound.note(new Note.Prove());
+      }
+      if (request.type == 'Q' || request.type == 'B' || request.type == 'F') {
+
+        passage.need =
+            passage.hasFallenBack() && !CatchUp.mayDelay(outbound.textOf(request))
+                ? Note.Need.WRITE
+                : passage.need;
+        settlement.writes.add(request, client.namespace);
+        passage.transaction.onRun(request.portal, outbound.textOf(request), state.settings);
+        Note presume =
+            settlement.presumptions.onRun(
+                outbound.textOf(request), request.type == 'Q', passage.hasTemporaries);
+        if (presume != null) {
+          outbound.note(presume);
+        }
+      }
+      if (Awaited.endsGroup(request.type) && passage.transaction.wantsNews()) {
+        outbound.note(new Note.AskSoFar());
+      }
+      recorder.send(request, () -> outbound.send(request, why, state));
+      passage.replies.onSent(request.type);
+      if (Awaited.endsGroup(request.type)) {
+        // A Query that is skipped ends nothing.
+        passage.isInGroup = awaited.skips();
+        client.namespace.endGroup();
+      }
+    }
+  }
+
+  private void handOver(String name, SuspendedPortal portal) {
+    outbound.handOver(name, portal);
+    passage.transaction.onBound(name);
+    client.state.portals = Portals.without(client.state.portals, name);
+  }
+
+  void takeOwnChanges(List<WaitingMessage> requests, State state) {
+    Routing routing = client.routing;
+    outbound.ownSettings.noteStaleness(state);
+    settlement.ownChanges.onSend(requests, outbound::textOf);
+    LogSight sight = routing.backend.sight(0, State.Staleness.DEFAULT.limitNanos());
+    outbound.snapshot.onSend(
+        Math.max(state.token, sight == null ? 0 : sight.closedTs()), routing.nowNanos() | 1);
+  }
+
+  /** A token that was never issued fails reads, but no write, and nothing that takes it back. */
+  boolean onlyReads(List<WaitingMessage> requests) {
+    List<Traits> all = traitsOf(requests);
+    return all.stream().anyMatch(traits -> traits.reads)
+        && all.stream().allMatch(traits -> traits.hasNoWrite);
+  }
+
+  List<Traits> traitsOf(List<WaitingMessage> requests) {
+    return WaitingMessage.textsOf(requests, outbound::textOf).stream().map(Text::traits).toList();
+  }
+
+  /**
+   * A transaction that has fallen back has done nothing but read so far. A token is handed over
+   * ahead of a write, and so has the same place in the queue.
+   */
+  Note.Need needOf(List<WaitingMessage> requests, boolean isFallback) {
+    List<Traits> all = traitsOf(requests);
+    if (isFallback && all.stream().noneMatch(traits -> traits.writes)) {
+      return Note.Need.FALLBACK;
+    }
+    if (all.stream().allMatch(traits -> traits.namesOurs && traits.isPlainHandOver)
+        && !all.isEmpty()) {
+      return Note.Need.WRITE;
+    }
+    return client.state.status == 'I' && all.stream().allMatch(traits -> traits.onlyReads)
+        ? Note.Need.READ
+        : Note.Need.WRITE;
+  }
+}
