@@ -217,6 +217,7 @@ model, which had not written the code in question.
 - [Faults under TLS, HTTP, COPY, LISTEN and power cuts](faults-around-the-core.md)
 - [The promises, held against a recorded load](promises-under-faults.md)
 - [Which of the admitted differences are bugs](differences-and-holes.md)
+- [Modules and names](modules-and-names.md), with the old names that earlier entries use
 - [What the fixes for stale reads cost](cost-of-correctness.md), and [what is left of that](main-job-with-writes.md)
 - [Running tests without their fixes](tests-without-their-fixes.md)
 - [A suite that fails for a reason](a-suite-that-fails-for-a-reason.md)
