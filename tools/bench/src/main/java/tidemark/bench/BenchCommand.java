@@ -337,7 +337,9 @@ public final class BenchCommand implements Callable<Integer> {
         "%.0f reads/s a site, %.0f writes/s%s (%s), %s tokens",
         settings.readsPerSite(),
         settings.writes(),
-        settings.writesAtSites() ? " from the sites" : "",
+        settings.shareAtSites() == 0
+            ? ""
+            : settings.shareAtSites() == 1 ? " from the sites" : " partly from the sites",
         settings.mix().describe(),
         switch (settings.tokens()) {
           case USER -> "per-user";

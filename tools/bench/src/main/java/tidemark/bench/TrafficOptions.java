@@ -52,9 +52,12 @@ final class TrafficOptions {
 
   @Option(
       names = "--writes-at-sites",
+      arity = "0..1",
+      fallbackValue = "100",
+      paramLabel = "PERCENT",
       description =
-          "Sends all writes through the far sites' caches. Otherwise home makes 95%% of them.")
-  boolean writesAtSites;
+          "Sends all writes through the far sites' caches, or this much of those that no user makes. Otherwise home makes 95%% of them.")
+  double percentAtSites;
 
   @Option(
       names = "--direct",
@@ -158,6 +161,8 @@ final class TrafficOptions {
     double writes = writeRate == null ? Workload.WRITES * data.scale() : writeRate;
     require(tickMicros >= 1 && tickMicros <= 2000, "--tick must be from 1 to 2000");
     require(!(pooled && noTokens), "--pooled and --no-tokens exclude each other");
+    require(
+        percentAtSites >= 0 && percentAtSites <= 100, "--writes-at-sites must be from 0 to 100");
     require(reads >= 0 && writes >= 0, "rates cannot be negative");
     require(
         failingPercent >= 0 && failingPercent <= 100 && batchPercent >= 0 && batchPercent <= 100,
@@ -185,7 +190,7 @@ final class TrafficOptions {
     return new LoadSettings(
         reads,
         writes,
-        writesAtSites,
+        percentAtSites / 100,
         direct == null
             ? null
             : new LoadSettings.Direct(

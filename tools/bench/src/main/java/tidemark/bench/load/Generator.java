@@ -92,11 +92,10 @@ public final class Generator implements AutoCloseable {
     double reads = hasUsers ? settings.readsPerSite() : 0;
     double userWrites =
         hasUsers ? settings.writes() * Workload.USER_WRITE_SHARE / cluster.userSites().size() : 0;
-    List<String> writers = settings.writesAtSites() ? cluster.userSites() : List.of(Cluster.HOME);
-    double homeWrites =
-        writers.contains(site)
-            ? settings.writes() * (1 - Workload.USER_WRITE_SHARE) / writers.size()
-            : 0;
+    double shareHere =
+        (hasUsers ? settings.shareAtSites() / cluster.userSites().size() : 0)
+            + (site.equals(Cluster.HOME) ? 1 - settings.shareAtSites() : 0);
+    double homeWrites = settings.writes() * (1 - Workload.USER_WRITE_SHARE) * shareHere;
     int threads =
         hasUsers && settings.threads() > 0
             ? settings.threads()

@@ -11,7 +11,7 @@ import tidemark.bench.pg.PoolSettings;
 /**
  * What one generator sends.
  *
- * @param writesAtSites whether the sites that have users also make the writes that home would
+ * @param shareAtSites of the writes that home would make, the part that the sites with users make
  * @param direct where home's writes go, if not through Tidemark
  * @param shares the part of each site's load that falls to this generator
  * @param entrances the nodes that it connects to at each of those sites
@@ -22,7 +22,7 @@ import tidemark.bench.pg.PoolSettings;
 public record LoadSettings(
     double readsPerSite,
     double writes,
-    boolean writesAtSites,
+    double shareAtSites,
     @Nullable Direct direct,
     WriteMix mix,
     int rampSeconds,
