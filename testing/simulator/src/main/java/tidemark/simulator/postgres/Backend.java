@@ -103,6 +103,11 @@ public final class Backend implements Server.Worker {
   }
 
   @Override
+  public List<Edit> edits() {
+    return session.edits;
+  }
+
+  @Override
   public void end(long delayNanos) {
     if (!isOver) {
       if (delayNanos == 0 && isIdle && postgres.random.nextBoolean()) {

@@ -19,7 +19,18 @@ final class Commit {
    * @param table as it was at the time
    */
   record Change(
-      Table table, Heap heap, @Nullable Row before, @Nullable Row after, boolean isRolledBack) {}
+      Table table, Heap heap, @Nullable Row before, @Nullable Row after, boolean isRolledBack) {
+    @Override
+    public String toString() {
+      return "%s %s to %s%s"
+          .formatted(
+              table.name, valuesOf(before), valuesOf(after), isRolledBack ? " rolled back" : "");
+    }
+
+    private static Object valuesOf(@Nullable Row row) {
+      return row == null ? "none" : new TreeMap<>(row.values()).values();
+    }
+  }
 
   final long xid;
   final long start;

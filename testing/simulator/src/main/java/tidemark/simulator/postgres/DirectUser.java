@@ -109,7 +109,7 @@ public final class DirectUser {
     server.commit(
         commit,
         () -> {
-          postgres.diary.note("direct commits", () -> "moment " + postgres.history.last());
+          postgres.diary.note("direct commits", () -> "moment " + postgres.history.last() + " " + commit.changes);
           lastToken =
               new Token(
                   server.printedPosition() + "@" + server.run(),
@@ -125,7 +125,9 @@ public final class DirectUser {
     if (column == Table.ID) {
       int newKey = random.nextInt(Contents.KEYS);
       Edit.Kind kind = table.rows.containsKey(newKey) ? Edit.Kind.DELETE : Edit.Kind.UPDATE;
-      commit.apply(new Edit(kind, name, key, column, newKey));
+      if (postgres.primary().isFree(name, key, /* removes= */ true, List.of())) {
+        commit.apply(new Edit(kind, name, key, column, newKey));
+      }
     } else {
       Edit.Kind kind = column == Table.VALUE ? Edit.Kind.UPSERT : Edit.Kind.UPDATE;
       commit.apply(new Edit(kind, name, key, column, value));

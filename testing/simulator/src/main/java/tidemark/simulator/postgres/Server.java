@@ -1,5 +1,6 @@
 package tidemark.simulator.postgres;
 
+import java.util.Objects;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,6 +39,11 @@ final class Server {
 
     /** Whether a migration of the table would have to wait for it. */
     boolean locks(long table);
+
+    /** What its open transaction has done. */
+    default List<Edit> edits() {
+      return List.of();
+    }
 
     /** Ends it. Its client learns of that after a delay. */
     void end(long delayNanos);
@@ -129,6 +135,29 @@ final class Server {
 
   boolean isLocked(long table) {
     return processes.stream().anyMatch(process -> process.locks(table));
+  }
+
+  /**
+   * Whether the locks on a row let a statement change it now. Updates may overlap, but the removal
+   * of a row overlaps with no other transaction's write to it, since a probe relies on its lock.
+   *
+   * @param own what the statement's transaction has done
+   */
+  @SuppressWarnings("ReferenceEquality") // Each connection has a list of its own.
+  boolean isFree(String table, int key, boolean removes, List<Edit> own) {
+    return processes.stream()
+        .map(Worker::edits)
+        .filter(edits -> edits != own)
+        .flatMap(List::stream)
+        .filter(edit -> edit.table().equals(table) && edit.key() == key)
+        .noneMatch(edit -> removes || edit.kind() == Edit.Kind.DELETE);
+  }
+
+  /** Whether a commit that is not yet visible has changed a row, and so still has its lock. */
+  boolean isCommitting(String table, int key) {
+    return !Objects.equals(
+        visible().contents.table(table).rows.get(key),
+        wal.getLast().contents.table(table).rows.get(key));
   }
 
   /** Gives a transaction to fill in and {@link #commit} in the same instant. */

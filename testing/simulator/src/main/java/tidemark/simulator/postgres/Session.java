@@ -63,7 +63,7 @@ final class Session {
   final Probes probes = new Probes();
 
   // Of the open transaction.
-  private final List<Edit> edits = new ArrayList<>();
+  final List<Edit> edits = new ArrayList<>();
   private final List<Integer> writes = new ArrayList<>();
   private final Set<Long> writtenTables = new HashSet<>();
   private final Map<String, String> localSettings = new TreeMap<>();
@@ -193,7 +193,10 @@ final class Session {
     Contents seen = Commit.overlay(server.visible().contents, edits);
     Table table = seen.table(name);
     List<Edit> made = new ArrayList<>();
-    if (kind == UPSERT || table.rows.containsKey(key)) {
+    if (kind == UPSERT
+        || (table.rows.containsKey(key)
+            && server.isFree(name, key, kind == DELETE, edits)
+            && !server.isCommitting(name, key))) {
       made.add(new Edit(kind, name, key, Table.VALUE, write));
       if (table.trigger != 0 && kind != DELETE) {
         made.add(new Edit(UPSERT, "t2", key, Table.VALUE, write));

@@ -191,22 +191,14 @@ final class Loaded {
     for (int write : writes) {
       for (Edit edit : history.editsOf(write)) {
         Promise.NO_LOST_UPDATE.require(
-            !hasMissed(load, edit) || !replacesThatRow(load, edit, history.momentOf(write)),
+            // A name may have passed to another table.
+            !hasMissed(load, edit)
+                || !history.namesOneTable(edit.table(), load.seen, history.momentOf(write)),
             () ->
                 "%s gave %s after moment %d, and write %d has committed %s"
                     .formatted(load.query, load.answer, load.confirmed, write, edit));
       }
     }
-  }
-
-  /**
-   * A name may have passed to another table. And the model's writers take no locks, so another may
-   * have deleted the row while the write was under way.
-   */
-  private boolean replacesThatRow(Load load, Edit edit, int commit) {
-    return history.namesOneTable(edit.table(), load.seen, commit)
-        && (valueIn(load.answerAt.apply(load.confirmed), edit.key()).isEmpty()
-            || !valueIn(load.answerAt.apply(Math.max(0, commit - 1)), edit.key()).isEmpty());
   }
 
   /** Whether PostgreSQL could not have given the value that the edit replaces. */
