@@ -3,6 +3,8 @@ package tidemark.passthrough.wire;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
@@ -314,15 +316,29 @@ public sealed interface Note {
    * @param spared those of them in which the mutations' own rows, which the tags count, are
    *     harmless
    * @param rows those whose change fails the statement
+   * @param partitions those that some of the tables had when they were read, by the tables' oids
+   * @param awaitsReads whether it is a migration that must not run until the site has judged its
+   *     earlier reads. The log cannot tell it from one that they have missed in the same seal.
    */
   record Suspects(
-      long id, List<Long> tables, List<Long> targets, List<Long> spared, List<StaleRows> rows)
+      long id,
+      List<Long> tables,
+      List<Long> targets,
+      List<Long> spared,
+      List<StaleRows> rows,
+      Map<Long, Set<Long>> partitions,
+      boolean awaitsReads)
       implements Note {
     private void writeFields(ByteWriter out) {
       out.varLong(id);
       Stream.of(tables, targets, spared)
           .forEach(oids -> out.list(oids, (oid, to) -> to.varLong(oid)));
       out.list(rows, StaleRows::writeTo);
+      out.list(
+          partitions.entrySet(),
+          (each, to) ->
+              to.varLong(each.getKey()).list(each.getValue(), (oid, o) -> o.varLong(oid)));
+      out.bool(awaitsReads);
     }
 
     private static Suspects readFields(ByteReader in) {
@@ -331,7 +347,12 @@ public sealed interface Note {
           in.list(ByteReader::varLong),
           in.list(ByteReader::varLong),
           in.list(ByteReader::varLong),
-          in.list(StaleRows::readFrom));
+          in.list(StaleRows::readFrom),
+          in
+              .list(from -> Map.entry(from.varLong(), Set.copyOf(from.list(ByteReader::varLong))))
+              .stream()
+              .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (_, last) -> last)),
+          in.bool());
     }
   }
 
@@ -352,7 +373,9 @@ public sealed interface Note {
       /** Its tag and a ReadyForQuery follow at once, and the site keeps them until it is sure. */
       ANSWERED,
       /** It has yet to run, and may commit by itself, so any stale row fails it. */
-      UNPROBED
+      UNPROBED,
+      /** It has yet to run, and only {@linkplain Suspects#awaitsReads awaits the site's reads}. */
+      AWAITING_READS
     }
   }
 

@@ -169,14 +169,15 @@ public final class CatalogChange {
   }
 
   private boolean isSame(Entry one, Entry other) {
-    if (countsColumns || !(one instanceof Mirrored old && other instanceof Mirrored now)) {
+    if (!(one instanceof Mirrored old && other instanceof Mirrored now)) {
       return one.equals(other);
     }
     // A plan that computes a virtual column names all the others.
-    if (Stream.of(old, now)
-        .flatMap(table -> table.columns().stream())
-        .anyMatch(column -> !column.expression().isEmpty())) {
-      return old.equals(now);
+    if (countsColumns
+        || Stream.of(old, now)
+            .flatMap(table -> table.columns().stream())
+            .anyMatch(column -> !column.expression().isEmpty())) {
+      return old.withPartitions(now.partitions()).equals(now);
     }
     return now.equals(
         new Mirrored(
@@ -187,7 +188,8 @@ public final class CatalogChange {
             now.indexedInOrder(),
             now.indexedOtherwise(),
             old.security(),
-            old.statistics()));
+            old.statistics(),
+            now.partitions()));
   }
 
   private static boolean haveSameRights(Role one, Role other) {

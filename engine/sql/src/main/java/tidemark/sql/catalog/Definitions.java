@@ -210,6 +210,7 @@ public record Definitions(
    * @param indexedOtherwise if it is large, those in any other kind of index, or in an expression's
    * @param security null if it has no row-level security
    * @param statistics null until home has added them
+   * @param partitions the oids of those that hold its rows
    */
   public record Mirrored(
       String name,
@@ -219,7 +220,8 @@ public record Definitions(
       Set<Long> indexedInOrder,
       Set<Long> indexedOtherwise,
       @Nullable RowSecurity security,
-      @Nullable TableStatistics statistics)
+      @Nullable TableStatistics statistics,
+      Set<Long> partitions)
       implements Entry {
     public Mirrored(
         String name,
@@ -229,7 +231,16 @@ public record Definitions(
         Set<Long> indexedInOrder,
         Set<Long> indexedOtherwise,
         @Nullable RowSecurity security) {
-      this(name, readers, columns, hasPrimaryKey, indexedInOrder, indexedOtherwise, security, null);
+      this(
+          name,
+          readers,
+          columns,
+          hasPrimaryKey,
+          indexedInOrder,
+          indexedOtherwise,
+          security,
+          null,
+          Set.of());
     }
 
     Mirrored with(TableStatistics figures) {
@@ -241,7 +252,21 @@ public record Definitions(
           indexedInOrder,
           indexedOtherwise,
           security,
-          figures);
+          figures,
+          partitions);
+    }
+
+    public Mirrored withPartitions(Set<Long> oids) {
+      return new Mirrored(
+          name,
+          readers,
+          columns,
+          hasPrimaryKey,
+          indexedInOrder,
+          indexedOtherwise,
+          security,
+          statistics,
+          oids);
     }
   }
 

@@ -32,6 +32,9 @@ final class DefinitionsCodec {
   private static final int VIEW = 2;
   private static final int MIRRORED_WITH_STATISTICS = 3;
 
+  /** The partitions come first, and then the table's entry. */
+  private static final int PARTITIONED = 4;
+
   /** Release 0.2.0 began a routine with whether it was opaque. */
   private static final int ROUTINE_WITH_SCHEMAS = 2;
 
@@ -159,6 +162,9 @@ final class DefinitionsCodec {
     switch (entry) {
       case PassedThrough(String reason) -> out.int8(PASSED_THROUGH).string(reason);
       case Mirrored table -> {
+        if (!table.partitions().isEmpty()) {
+          writeIds(table.partitions(), out.int8(PARTITIONED));
+        }
         TableStatistics statistics = table.statistics();
         out.int8(statistics == null ? MIRRORED : MIRRORED_WITH_STATISTICS);
         writeIds(table.readers(), out.string(table.name()));
@@ -181,7 +187,9 @@ final class DefinitionsCodec {
   }
 
   private static Entry readEntry(ByteReader in) {
-    int kind = in.int8();
+    int first = in.int8();
+    Set<Long> partitions = first == PARTITIONED ? readIds(in) : Set.of();
+    int kind = first == PARTITIONED ? in.int8() : first;
     return switch (kind) {
       case PASSED_THROUGH -> new PassedThrough(in.string());
       case MIRRORED, MIRRORED_WITH_STATISTICS ->
@@ -195,7 +203,8 @@ final class DefinitionsCodec {
               in.bool()
                   ? new RowSecurity(readIds(in), in.list(DefinitionsCodec::readPolicy))
                   : null,
-              kind == MIRRORED ? null : TableStatistics.readFrom(in));
+              kind == MIRRORED ? null : TableStatistics.readFrom(in),
+              partitions);
       case VIEW ->
           new View(
               in.string(),

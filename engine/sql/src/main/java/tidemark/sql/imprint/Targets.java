@@ -26,6 +26,7 @@ public final class Targets {
    * @param readers the grantees of {@code SELECT}; null if a policy may hide rows from them
    * @param numbers its {@code attnum} for each column
    * @param generated the positions of the generated columns
+   * @param partitions the oids of those that hold its rows
    */
   public record Target(
       Table table,
@@ -34,7 +35,8 @@ public final class Targets {
       String name,
       @Nullable Set<Long> readers,
       List<Integer> numbers,
-      List<Integer> generated) {
+      List<Integer> generated,
+      Set<Long> partitions) {
     /** That of its primary index, by which the site knows it. */
     public int id() {
       return table.primaryKey().id();
@@ -159,7 +161,8 @@ public final class Targets {
         IntStream.range(0, columns.size())
             .filter(position -> columns.get(position).isGenerated())
             .boxed()
-            .toList());
+            .toList(),
+        mirrored.partitions());
   }
 
   private List<Target> findAll(String name) {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -230,7 +231,8 @@ class OverlapTest {
   }
 
   private Targets.Target target() {
-    return new Targets.Target(table(), 1, "public", "t", null, List.of(1, 2, 3, 4, 5), List.of());
+    return new Targets.Target(
+        table(), 1, "public", "t", null, List.of(1, 2, 3, 4, 5), List.of(), Set.of());
   }
 
   private Table table() {

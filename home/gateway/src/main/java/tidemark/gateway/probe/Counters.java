@@ -32,7 +32,8 @@ public final class Counters {
 
   private static final String BY_CATALOG =
       FORM.formatted(
-          "SELECT inhrelid FROM pg_catalog.pg_inherits WHERE inhparent OPERATOR(pg_catalog.=) id");
+          "SELECT inhrelid FROM pg_catalog.pg_inherits WHERE inhparent OPERATOR(pg_catalog.=) id"
+              + " AND NOT inhdetachpending");
 
   /** This takes no right, but locks the partitions as a query of their table would. */
   private static final String BY_FUNCTION =
@@ -50,9 +51,11 @@ public final class Counters {
    * What has happened to a table.
    *
    * @param isUncounted whether any of its rows may have changed or gone besides
+   * @param isOutside whether some of those are in a partition that it no longer has
    */
-  public record Change(long inserted, long updated, long deleted, boolean isUncounted) {
-    static final Change NONE = new Change(0, 0, 0, false);
+  public record Change(
+      long inserted, long updated, long deleted, boolean isUncounted, boolean isOutside) {
+    static final Change NONE = new Change(0, 0, 0, false, false);
 
     public boolean isAny() {
       return !equals(NONE);
@@ -82,6 +85,12 @@ public final class Counters {
 
   /** By the oids of the tables, and then of their partitions. */
   private final Map<Long, Map<Long, Count>> tables = new HashMap<>(4);
+
+  /** The partitions that a site's reads found in these tables, and that are there no longer. */
+  private final Map<Long, Set<Long>> detached = new HashMap<>(0);
+
+  /** Those of them that this transaction has written to. */
+  private final Set<Long> writtenOutside = new HashSet<>(0);
 
   /** The relations whose new file this transaction has made. */
   private final Set<Long> refiled = new HashSet<>(0);
@@ -130,33 +139,44 @@ public final class Counters {
   }
 
   /**
-   * Another session's {@code TRUNCATE} or rewrite gives a table a new file too. This asks for those
-   * whose lock is this transaction's, and is null if no file is new.
+   * Asks which of the changes that no counter shows are this transaction's, as its locks tell.
+   * Another session's {@code TRUNCATE} or rewrite gives a table a new file too. It is null if no
+   * file is new and no partition has left.
+   *
+   * @param partitions those that the tables had when the site read them
    */
-  public @Nullable String refiledSql(Counters earlier) {
-    Set<Long> all = new TreeSet<>();
+  public @Nullable String locksSql(Counters earlier, Map<Long, Set<Long>> partitions) {
+    Set<Long> newFiles = new TreeSet<>();
+    Set<Long> allDetached = new TreeSet<>();
     tables.forEach(
-        (table, parts) ->
-            earlier
-                .partsOf(table)
-                .forEach(
-                    (part, then) -> {
-                      if (parts.getOrDefault(part, Count.ZERO).file != then.file) {
-                        all.add(part);
-                      }
-                    }));
-    return all.isEmpty()
+        (table, parts) -> {
+          earlier
+              .partsOf(table)
+              .forEach(
+                  (part, then) -> {
+                    if (parts.getOrDefault(part, Count.ZERO).file != then.file) {
+                      newFiles.add(part);
+                    }
+                  });
+          for (long part : partitions.getOrDefault(table, Set.of())) {
+            if (!parts.containsKey(part)) {
+              detached.computeIfAbsent(table, _ -> new HashSet<>()).add(part);
+              allDetached.add(part);
+            }
+          }
+        });
+    return newFiles.isEmpty() && allDetached.isEmpty()
         ? null
         : """
-          SELECT relation FROM pg_catalog.pg_lock_status()
-          WHERE relation OPERATOR(pg_catalog.=) ANY ('%s'::pg_catalog.oid[])
-            AND pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()
-            AND locktype OPERATOR(pg_catalog.=) 'relation' AND mode OPERATOR(pg_catalog.=) 'AccessExclusiveLock'"""
-            .formatted(arrayOf(all));
+        SELECT relation, mode FROM pg_catalog.pg_lock_status()
+        WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() AND locktype OPERATOR(pg_catalog.=) 'relation'
+          AND (relation OPERATOR(pg_catalog.=) ANY ('%s'::pg_catalog.oid[]) AND mode OPERATOR(pg_catalog.=) 'AccessExclusiveLock'
+            OR relation OPERATOR(pg_catalog.=) ANY ('%s'::pg_catalog.oid[]) AND mode OPERATOR(pg_catalog.=) 'RowExclusiveLock')"""
+            .formatted(arrayOf(newFiles), arrayOf(allDetached));
   }
 
-  public void onRefiled(List<@Nullable String> row) {
-    refiled.add(number(row, 0));
+  public void onLocked(List<@Nullable String> row) {
+    ("RowExclusiveLock".equals(row.get(1)) ? writtenOutside : refiled).add(number(row, 0));
   }
 
   private Map<Long, Count> partsOf(long table) {
@@ -181,6 +201,13 @@ public final class Counters {
       deleted += now.getValue().deleted - then.deleted;
     }
     boolean isRefiled = !Collections.disjoint(before.keySet(), refiled);
-    return new Change(inserted, updated, deleted, isRefiled || !isCounting || !earlier.isCounting);
+    boolean isOutside =
+        !Collections.disjoint(detached.getOrDefault(table, Set.of()), writtenOutside);
+    return new Change(
+        inserted,
+        updated,
+        deleted,
+        isRefiled || isOutside || !isCounting || !earlier.isCounting,
+        isOutside);
   }
 }

@@ -86,7 +86,11 @@ public final class RowSearch {
   public RowSearch(List<StaleRows> stale, LongFunction<Counters.Change> changes) {
 
     rows = stale.stream().filter(it -> changes.apply(it.table()).mayBeOf(it.kind())).toList();
-    hit = rows.stream().filter(it -> it.columns().isEmpty()).findFirst().orElse(null);
+    hit =
+        rows.stream()
+            .filter(it -> it.columns().isEmpty() || changes.apply(it.table()).isOutside())
+            .findFirst()
+            .orElse(null);
   }
 
   /** Some rows that the statement has changed, as far as has been found out; else null. */

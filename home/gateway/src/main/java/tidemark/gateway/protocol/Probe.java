@@ -63,7 +63,7 @@ final class Probe {
     /** It has been sent, and the counters cannot follow until it has been answered. */
     RUNNING,
     COUNTING,
-    /** A table has a new file, and the locks tell who has made that. */
+    /** A table has a new file or has lost a partition, and the locks tell who has been there. */
     ATTRIBUTING,
     DESCRIBING,
     SEEKING,
@@ -81,6 +81,8 @@ final class Probe {
     ANSWERED_STATEMENT,
     /** It has yet to run, since nothing can come between it and its commit. */
     UNHELD_STATEMENT,
+    /** It has yet to run, and does once the site has judged the reads that came before it. */
+    MIGRATION,
     DEFERRED_TRIGGERS
   }
 
@@ -124,6 +126,7 @@ final class Probe {
   private long taggedRows;
   private boolean endsWithWrite;
   private boolean owesPosition;
+  private boolean awaitsReads;
   private boolean isRechecked;
   private boolean hasUnprobedTriggers;
 
@@ -158,6 +161,7 @@ final class Probe {
       tables.addAll(suspects.targets());
     }
     owesPosition = true;
+    awaitsReads = suspects.awaitsReads();
     position = 0;
     expectMore();
   }
@@ -215,6 +219,14 @@ final class Probe {
       }
       tellPosition();
       stage = Stage.READY;
+    }
+    if (stage == Stage.READY && awaitsReads && !exchange.skips()) {
+      if (exchange.isDrained()) {
+        awaitsReads = false;
+        subject = Subject.MIGRATION;
+        askSite(List.of(), false, Note.Touched.Stage.AWAITING_READS);
+      }
+      return false;
     }
     return true;
   }
@@ -444,9 +456,9 @@ final class Probe {
       end();
     } else if (stage == Stage.RUNNING) {
       countAfter();
-    } else if (stage == Stage.COUNTING && after.refiledSql(before) != null) {
-      ask(Stage.ATTRIBUTING, after.refiledSql(before), after::onRefiled);
-    } else if (stage == Stage.COUNTING || stage == Stage.ATTRIBUTING) {
+    } else if (stage == Stage.COUNTING) {
+      attribute();
+    } else if (stage == Stage.ATTRIBUTING) {
       describe(suspects().rows());
     } else if (stage == Stage.DESCRIBING) {
       RowSearch described = Objects.requireNonNull(search);
@@ -455,6 +467,15 @@ final class Probe {
       judge();
     }
     return true;
+  }
+
+  private void attribute() {
+    String sql = after.locksSql(before, suspects().partitions());
+    if (sql == null) {
+      describe(suspects().rows());
+    } else {
+      ask(Stage.ATTRIBUTING, sql, after::onLocked);
+    }
   }
 
   private void describe(List<StaleRows> rows) {
@@ -542,9 +563,12 @@ final class Probe {
 
   void onRecheck(Note.Recheck recheck) {
     recheck.later().forEach(later -> revised.put(later.id(), later));
-    isRechecked = true;
+    isRechecked = subject != Subject.MIGRATION;
     lateError = new byte[0];
-    if (recheck.isClear()) {
+    if (subject == Subject.MIGRATION) {
+      subject = Subject.STATEMENT;
+      stage = Stage.READY;
+    } else if (recheck.isClear()) {
       drop();
     } else if (exchange.predicted.standing() == PredictedStatus.Standing.FAILED_BLOCK
         && subject == Subject.ANSWERED_STATEMENT) {

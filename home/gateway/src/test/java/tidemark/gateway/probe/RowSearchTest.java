@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -248,9 +249,9 @@ class RowSearchTest {
     }
     run(write);
     ask(count, after::add);
-    String refiled = after.refiledSql(before);
+    String refiled = after.locksSql(before, Map.of());
     if (refiled != null) {
-      ask(refiled, after::onRefiled);
+      ask(refiled, after::onLocked);
     }
     RowSearch search = new RowSearch(stale, table -> after.since(before, table));
     String columns = search.columnsSql(mayReadCatalog, /* trustsPolicies= */ true);

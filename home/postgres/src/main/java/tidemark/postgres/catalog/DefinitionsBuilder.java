@@ -5,9 +5,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tidemark.core.SqlType;
 import tidemark.core.opaque.ServerType;
 import tidemark.postgres.catalog.ServerCatalog.Attribute;
@@ -93,9 +95,24 @@ final class DefinitionsBuilder {
       Relation table = server.tables().get(stored.source().table().oid());
       if (table != null && table.name().equals(stored.source().table().name())) {
         List<Integer> key = stored.source().keyColumns();
-        put(table.name(), kept.of(table, key, () -> table(table, key)));
+        Entry entry = kept.of(table, key, () -> table(table, key));
+        put(
+            table.name(),
+            table.isPartitioned() && entry instanceof Definitions.Mirrored whole
+                ? whole.withPartitions(leavesOf(table).collect(Collectors.toUnmodifiableSet()))
+                : entry);
       }
     }
+  }
+
+  private Stream<Long> leavesOf(Relation table) {
+    return table.isPartitioned()
+        ? table.partitions().stream()
+            .filter(partition -> !partition.isDetaching())
+            .map(partition -> server.tables().get(partition.oid()))
+            .filter(Objects::nonNull)
+            .flatMap(this::leavesOf)
+        : Stream.of(table.oid());
   }
 
   private void put(Name name, Entry entry) {

@@ -43,8 +43,12 @@ final class SaveCheck {
   private static final long MAX_WAIT_NANOS = Promises.STALENESS_NANOS;
 
   private static final Pattern MAKES_NAMES = Pattern.compile("(?i)\\b(?:create|alter)\\b");
-  private static final Pattern SPARES_TABLES =
-      Pattern.compile("(?i)\\s*+(?:call|copy|lock|notify|create\\s++temp)[^;]*+;?\\s*+$");
+
+  /** One that it overlooks can pass for missed by the reads just before it, which loses nothing. */
+  private static final Pattern MIGRATES =
+      Pattern.compile(
+          "(?i)\\b(?:create(?!\\s++temp)|alter|drop|truncate|vacuum|cluster|reindex)\\b");
+
   private static final Pattern UPDATES = Pattern.compile("(?i)update");
 
   private sealed interface Stage {}
@@ -123,10 +127,10 @@ final class SaveCheck {
         sent.size() == 1
             ? sent.getFirst().asSelection()
             : WaitlessLocks.selectionOf(client, text, statement, bind);
+    boolean migrates = false;
     if (traits.writes && !traits.isData && sent.isEmpty()) {
-      if (!SPARES_TABLES.matcher(text.sql).lookingAt()) {
-        writes.onMigration();
-      }
+      // A second wait in one transaction would hold the first migration's locks.
+      migrates = !hasMigrated && MIGRATES.matcher(text.sql).find();
       hasMigrated |= MAKES_NAMES.matcher(text.sql).find();
     }
     boolean onlyReads = traits.hasNoWrite && traits.isData;
@@ -134,7 +138,7 @@ final class SaveCheck {
     Note suspects =
         writes.onSend(
             new SessionWrites.Message(
-                mutations, () -> outlinesOf(text), onlyReads, request.cameNanos),
+                mutations, () -> outlinesOf(text), onlyReads, migrates, request.cameNanos),
             mayWrite && !hasAskedPosition);
     if (suspects != null) {
       hasAskedPosition |= mayWrite;

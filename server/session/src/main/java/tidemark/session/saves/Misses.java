@@ -95,14 +95,12 @@ final class Misses {
    * Null if it has missed nothing, as is usual.
    *
    * @param throughTs a position from after the read came, which the log has reached
-   * @param countsMigrations false if one that the log shows may have been sent after the read
    */
-  static @Nullable Misses of(
-      SiteRead read, LogSight sight, long throughTs, boolean countsMigrations) {
+  static @Nullable Misses of(SiteRead read, LogSight sight, long throughTs) {
     if (!sight.history().equals(read.history())) {
       return ofAnything(read, throughTs);
     }
-    boolean isMigrated = countsMigrations && sight.mayHaveSchemaChange(read.throughTs(), throughTs);
+    boolean isMigrated = sight.mayHaveSchemaChange(read.throughTs(), throughTs);
     List<Scanned> suspects = sight.suspectsAmong(read.extent().ranges(), read.throughTs());
     if (suspects.isEmpty() && !isMigrated) {
       return null;

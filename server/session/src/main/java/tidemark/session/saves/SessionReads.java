@@ -163,7 +163,7 @@ public final class SessionReads {
       }
       unresolved.remove();
       endRepeated(read);
-      keep(Misses.of(read, sight, throughTs, !sweep.shared.hasMigratedSince(read.cameNanos())));
+      keep(Misses.of(read, sight, throughTs));
     }
     return true;
   }

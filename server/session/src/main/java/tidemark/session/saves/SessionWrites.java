@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.passthrough.wire.Note;
@@ -29,12 +30,14 @@ public final class SessionWrites {
    *
    * @param writes all its mutations; none if its text does not say what it does
    * @param onlyReads whether it seems to, so that it is not worth a search for marks
+   * @param migrates whether it seems to change a table's definition or its files
    * @param cameNanos when the client's bytes arrived. It cannot rest on an answer from after that.
    */
   public record Message(
       List<Write> writes,
       Supplier<List<UpdateOutline>> outlines,
       boolean onlyReads,
+      boolean migrates,
       long cameNanos) {}
 
   /** One that is on its way to run. */
@@ -44,6 +47,7 @@ public final class SessionWrites {
       List<Write> writes,
       List<Replacement> updates,
       boolean onlyReads,
+      boolean migrates,
       long cameNanos) {}
 
   /**
@@ -92,21 +96,23 @@ public final class SessionWrites {
             message.writes,
             updates,
             message.onlyReads,
+            message.migrates,
             message.cameNanos);
     Note.Suspects suspects = suspectsOf(sent, Set.of());
     // The position keeps this write from passing for one that the cache's earlier reads missed.
     if (suspects.tables().isEmpty()
         && suspects.rows().isEmpty()
-        && !(asksPosition && shared.resolvedBeforeNanos(sent.nanos) - sent.nanos <= 0)) {
+        && !suspects.awaitsReads()
+        && !(asksPosition && followsUnresolvedRead(sent))) {
       return null;
     }
     underWay.add(sent);
     return suspects;
   }
 
-  /** The session has sent a statement that may change the catalog. */
-  public void onMigration() {
-    shared.onMigration(reads.sweep.nowNanos());
+  /** Whether a read of any of the cache's sessions from before it has yet to be resolved. */
+  private boolean followsUnresolvedRead(Sent sent) {
+    return shared.resolvedBeforeNanos(reads.sweep.nowNanos()) - sent.nanos <= 0;
   }
 
   public void onPosition(Note.Position position) {
@@ -137,6 +143,14 @@ public final class SessionWrites {
    */
   public Note.@Nullable Recheck recheck(Note.Touched touched, boolean mayWait) {
     Sent sent = skipTo(touched.id());
+    if (touched.stage() == Note.Touched.Stage.AWAITING_READS) {
+      // Without the log it runs all the same, and those reads may then count it as missed.
+      if (mayWait && sent != null && followsUnresolvedRead(sent)) {
+        shared.hurrySweeps();
+        return null;
+      }
+      return new Note.Recheck(List.of(), false, List.of());
+    }
     boolean awaitsOthers =
         underWay.stream()
             .anyMatch(
@@ -196,8 +210,13 @@ public final class SessionWrites {
         doubt.accept(write.target().oid());
       }
     }
+    Map<Long, Set<Long>> partitions = new HashMap<>(0);
     for (SiteRead read : reads.unresolved()) {
-      read.forEachTable(table -> tables.add(table.oid()));
+      read.forEachTable(
+          table -> {
+            tables.add(table.oid());
+            addPartitions(table, partitions);
+          });
     }
     List<Mark> expected = new ArrayList<>();
     reads
@@ -205,6 +224,7 @@ public final class SessionWrites {
         .forEach(
             mark -> {
               long table = mark.table().oid();
+              addPartitions(mark.table(), partitions);
               boolean isTarget = targets.contains(table);
               boolean isExpected =
                   targets.isEmpty() ? !sent.onlyReads : isTarget || sideTables.contains(table);
@@ -230,7 +250,22 @@ public final class SessionWrites {
         List.copyOf(tables),
         targets,
         targets.stream().filter(spared::contains).toList(),
-        toProbe(found, /* isUpToDate= */ false));
+        toProbe(found, /* isUpToDate= */ false),
+        partitions,
+        sent.migrates && followsUnresolvedRead(sent));
+  }
+
+  /** A stale row can leave its table with its partition, and only the site knows where it was. */
+  private static void addPartitions(Target table, Map<Long, Set<Long>> all) {
+    if (!table.partitions().isEmpty()) {
+      all.merge(
+          table.oid(),
+          table.partitions(),
+          (one, other) ->
+              one.equals(other)
+                  ? one
+                  : Stream.concat(one.stream(), other.stream()).collect(Collectors.toSet()));
+    }
   }
 
   /** Leaves the marks that some write may hit, and all of the tables that none names. */

@@ -114,8 +114,6 @@ public final class SharedReads {
   /** Home's positions, by when the writes were sent that asked for them. Both ascend. */
   private final ConcurrentNavigableMap<Long, Long> positions = new ConcurrentSkipListMap<>();
 
-  private volatile @Nullable Long migratedNanos;
-
   void join(ReadSweep sweep) {
     sweeps.add(sweep);
   }
@@ -247,16 +245,6 @@ public final class SharedReads {
    */
   boolean wasMissed(Mark mark) {
     return mark.missed().firstToken() <= positionAfter(mark.read().cameNanos());
-  }
-
-  /** The log cannot place a migration within its seal, so the cache has to know its own. */
-  void onMigration(long nowNanos) {
-    migratedNanos = nowNanos;
-  }
-
-  boolean hasMigratedSince(long nanos) {
-    Long last = migratedNanos;
-    return last != null && last - nanos >= 0;
   }
 
   /** A mark outlasts its window by as long as a write that was sent in it may take to be judged. */

@@ -3,6 +3,7 @@ package tidemark.session.saves;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,7 +33,7 @@ class CriteriaTest {
     tables.execute("CREATE TABLE job (id int PRIMARY KEY, tries int, rank int)");
     Table table = tables.catalog().requireTable("job");
     Targets.Target target =
-        new Targets.Target(table, 1, "public", "job", null, List.of(1, 2, 3), List.of());
+        new Targets.Target(table, 1, "public", "job", null, List.of(1, 2, 3), List.of(), Set.of());
 
     long columns = Criteria.of(sql).columnsIn(target);
 

@@ -109,7 +109,8 @@ public final class DirectUser {
     server.commit(
         commit,
         () -> {
-          postgres.diary.note("direct commits", () -> "moment " + postgres.history.last() + " " + commit.changes);
+          postgres.diary.note(
+              "direct commits", () -> "moment " + postgres.history.last() + " " + commit.changes);
           lastToken =
               new Token(
                   server.printedPosition() + "@" + server.run(),

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Probes {
   private static final String COUNTERS = "WITH RECURSIVE heap";
   private static final String RESET = "SELECT pg_catalog.pg_stat_force_next_flush()";
-  private static final String LOCKS = "SELECT relation FROM pg_catalog.pg_lock_status()";
+  private static final String LOCKS = "SELECT relation, mode FROM pg_catalog.pg_lock_status()";
   private static final String COLUMNS = "SELECT attrelid, attnum";
   private static final String SEARCH = "SELECT stale.number";
 

@@ -21,7 +21,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
-import tidemark.testkit.KnownBug;
 
 /** A write is judged by what it changes, whatever the site knows of the code that does it. */
 class StaleSavesBesideMigrationsTest extends ShopTest {
@@ -243,7 +242,7 @@ class StaleSavesBesideMigrationsTest extends ShopTest {
     }
   }
 
-  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  @Test
   void theCachesOwnMigrationHidesNoneThatWasMissed() throws Exception {
     try (Visit visit = shop.visit()) {
       visit.keepsLogHeld = true;
@@ -252,6 +251,39 @@ class StaleSavesBesideMigrationsTest extends ShopTest {
       assertEquals("", Visit.errorsOf(visit.connect(), "CREATE TABLE other (n int)"));
       visit.gate.releaseLog();
       assertEquals(REFUSED, visit.errorsOf(SAVE));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE cart ADD spare int DEFAULT 7",
+        "ALTER TABLE cart ALTER version TYPE bigint",
+        "CREATE INDEX CONCURRENTLY ON cart (total)",
+        "VACUUM FULL cart",
+        "DO $$ BEGIN ALTER TABLE cart ADD spare int; END $$"
+      })
+  void aMigrationThatTheCacheSendsAfterAReadIsNotMissed(String migration) throws Exception {
+    for (Form form : List.of(Form.QUERIES, Form.PREPARED)) {
+      try (Visit visit = shop.visit()) {
+        RawClient mate = visit.connect();
+        visit.cache(Form.QUERIES, List.of(ROW));
+        visit.gate.holdProofs();
+        assertEquals("", visit.errorsOf(ROW));
+        assertEquals("", firstErrorIn(form.send(mate, List.of(migration))), form.name());
+        visit.gate.close();
+        assertEquals("", visit.errorsOf(SAVE), form.name());
+      }
+      shop.rebuild();
+    }
+  }
+
+  @Test
+  void aMigrationThatHasWaitedForTheReadsBeforeItIsStillProbed() throws Exception {
+    try (Visit visit = shop.visit()) {
+      visit.readStale(TOTAL, ADD);
+      assertEquals(REFUSED, visit.errorsOf("CREATE TABLE other (n int); " + SAVE));
+      assertEquals("10", visit.atHome(TOTAL));
     }
   }
 
@@ -326,7 +358,7 @@ class StaleSavesBesideMigrationsTest extends ShopTest {
     }
   }
 
-  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  @Test
   void aRowStaysStaleWhenItsPartitionIsDetached() throws Exception {
     try (Visit visit = shop.visit()) {
       visit.readStaleInTransaction(
@@ -334,6 +366,18 @@ class StaleSavesBesideMigrationsTest extends ShopTest {
       visit.atHome("ALTER TABLE shelf DETACH PARTITION low");
       visit.cache(Form.QUERIES, List.of("SELECT * FROM low"));
       assertEquals(REFUSED, visit.errorsOf("UPDATE low SET total = 1", "COMMIT"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UPDATE low SET total = 1", "DELETE FROM low WHERE id = 1"})
+  void aRowStaysStaleInAPartitionThatIsDetachedUnknownToTheSite(String write) throws Exception {
+    try (Visit visit = shop.visit()) {
+      visit.readStale("SELECT * FROM shelf", "UPDATE shelf SET total = 10");
+      visit.commitUnseen("ALTER TABLE shelf DETACH PARTITION low");
+      assertEquals(REFUSED, visit.aheadOfLog(() -> visit.errorsOf(write)));
+      assertEquals("10", visit.atHome("SELECT total FROM low"));
+      assertEquals("", visit.errorsOf(SAVE_LINES), "another table");
     }
   }
 
