@@ -47,7 +47,13 @@ import tidemark.bench.workload.Workload;
     name = "bench",
     mixinStandardHelpOptions = true,
     sortOptions = false,
-    subcommands = {LoadCommand.class, ReportCommand.class, PlotCommand.class, HitsCommand.class},
+    subcommands = {
+      LoadCommand.class,
+      ReportCommand.class,
+      PlotCommand.class,
+      HitsCommand.class,
+      PagesCommand.class
+    },
     description = {
       "Drives a workload at a fixed rate, times it, and checks every answer against its label.",
       "Loads the data first if need be. Exits with 1 if an answer is wrong."
