@@ -5,6 +5,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
@@ -19,6 +20,7 @@ import tidemark.session.verdicts.Verdict;
 import tidemark.session.verdicts.Verdicts;
 import tidemark.sql.Call;
 import tidemark.sql.Shape;
+import tidemark.sql.catalog.Catalog;
 import tidemark.sql.imprint.Additions;
 import tidemark.sql.imprint.Imprints;
 import tidemark.sql.imprint.Selection;
@@ -133,11 +135,24 @@ record SentStatement(
                 Objects.requireNonNullElse(view().zone, ZoneOffset.UTC)));
   }
 
-  /** As the site would have run it; null if it would not. */
+  /**
+   * As the site would have run it, or else as it ran it before its table left the site; null if it
+   * would not.
+   */
   @Nullable Call asCall() {
+    Verdicts verdicts = client.routing.verdicts;
+    Shape shape = statement.shape();
+    Call call = callUnder(() -> verdicts.on(shape, view(), targets.catalog()));
+    Catalog asRead = call == null ? client.reads.catalogOfSuspect(shape.sql()) : null;
+    return asRead == null || asRead.version() == targets.catalog().version()
+        ? call
+        : callUnder(() -> verdicts.asOf(shape, view(), asRead));
+  }
+
+  private @Nullable Call callUnder(Supplier<Verdict> judge) {
     ZoneId zone = Objects.requireNonNullElse(view().zone, ZoneOffset.UTC);
     try {
-      Verdict verdict = client.routing.verdicts.on(statement.shape(), view(), targets.catalog());
+      Verdict verdict = judge.get();
       byte[] arguments =
           bind == null
               ? verdict.served.arguments(parsed, zone)

@@ -16,6 +16,7 @@ import tidemark.core.Scheduler;
 import tidemark.log.KeyChange;
 import tidemark.origin.LogSight;
 import tidemark.origin.Read;
+import tidemark.sql.catalog.Catalog;
 import tidemark.sql.imprint.Selection;
 import tidemark.sql.imprint.Targets;
 
@@ -114,6 +115,19 @@ public final class SessionReads {
         || unresolved.stream().anyMatch(read -> read.extent().question().equals(question))) {
       remember(new PassedRepeat(question, sentNanos, sweep.nowNanos()));
     }
+  }
+
+  /** That of a read with this text which is unresolved, or has missed more than the log names. */
+  public @Nullable Catalog catalogOfSuspect(String sql) {
+    Stream<SiteRead> marked =
+        marksAt(sweep.nowNanos())
+            .map(mark -> mark.subject() instanceof Mark.Unnamed all ? all.within() : null)
+            .filter(Objects::nonNull);
+    return Stream.concat(marked, unresolved.stream())
+        .filter(read -> read.extent() instanceof Extent.Run run && run.sql().equals(sql))
+        .map(read -> read.targets().catalog())
+        .findFirst()
+        .orElse(null);
   }
 
   public boolean mayHaveMissed() {

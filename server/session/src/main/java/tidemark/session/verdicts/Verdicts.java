@@ -106,6 +106,11 @@ public final class Verdicts {
         });
   }
 
+  /** The same under an earlier catalog. It is planned for this once, and nothing is kept. */
+  public Verdict asOf(Shape shape, View view, Catalog catalog) {
+    return new SharedVerdicts(catalog).on(new Question(view, shape), formats);
+  }
+
   /** For a query that calls only the session's functions, which no catalog has a say in. */
   public Verdict onOwn(Shape shape, View view) {
     return onOwn(shape, (Query) TABLELESS.plan(shape), view);

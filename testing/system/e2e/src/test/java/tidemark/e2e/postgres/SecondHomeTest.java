@@ -64,8 +64,6 @@ class SecondHomeTest {
           assertThrows(SQLException.class, () -> write(machines, 4));
           adopt(standby);
           Eventually.expect("the same session to move", () -> app.read(READ).equals("2"));
-          // If the first home died before its last read was judged, the table is stale until this.
-          awaitLocal(app, "2");
           assertTrue(app.write("UPDATE t SET n = 4") > lostToken);
           assertEquals("4", app.read(READ));
           awaitLocal(app, "4");

@@ -155,6 +155,16 @@ class StaleSavesBesideMigrationsTest extends ShopTest {
     }
   }
 
+  @Test
+  void aRetryFreesATableThatHasLeftTheSite() throws Exception {
+    try (Visit visit = shop.visit()) {
+      visit.readStale(TOTAL, "CREATE TABLE heir () INHERITS (cart)");
+      String save = "UPDATE cart SET total = 1";
+      assertEquals(REFUSED, visit.errorsOf(save));
+      assertEquals("", visit.errorsOf(TOTAL, save), "the retry");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
