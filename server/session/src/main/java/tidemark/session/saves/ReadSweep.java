@@ -37,6 +37,12 @@ public final class ReadSweep {
   private volatile @Nullable Long oldestNanos;
   private boolean isDue;
 
+  /**
+   * The reads that have come since its last turn. A busy loop answers thousands in between, so a
+   * turn has to resolve more than those.
+   */
+  private int added;
+
   /** What {@link SharedReads#resolvedBeforeNanos} last gave. */
   long resolvedBeforeNanos;
 
@@ -63,6 +69,7 @@ public final class ReadSweep {
       resolvedBeforeNanos = shared.resolvedBeforeNanos(read.answeredNanos());
     }
     unresolved.add(new Entry(session, read));
+    added++;
     sweepIn(PERIOD_NANOS);
   }
 
@@ -101,8 +108,10 @@ public final class ReadSweep {
   /** Gives false if more could be resolved. */
   private boolean resolveSome() {
     long nowNanos = nowNanos();
+    int most = Math.max(READS_PER_TURN, 2 * added);
+    added = 0;
     int count = 0;
-    for (; count < READS_PER_TURN && !unresolved.isEmpty(); count++) {
+    for (; count < most && !unresolved.isEmpty(); count++) {
       Entry first = unresolved.element();
       if (!first.session.resolveThrough(first.read, nowNanos)
           && nowNanos - first.read.answeredNanos() < SessionReads.STALE_NANOS) {
@@ -112,7 +121,7 @@ public final class ReadSweep {
     }
     oldestNanos = unresolved.isEmpty() ? null : unresolved.element().read.answeredNanos();
     resolvedBeforeNanos = shared.resolvedBeforeNanos(nowNanos);
-    return count < READS_PER_TURN;
+    return count < most;
   }
 
   private void tidyLater() {
