@@ -18,7 +18,7 @@ public final class JvmOptions {
   private static final Pattern SIZES_HEAP =
       Pattern.compile("-Xm[sxn].*|-XX:(Max|Min|Initial|SoftMax)HeapSize=.*|-XX:\\w+RAM\\w*=.*");
   private static final int LEAST_HELPERS = 2;
-  private static final int MOST_COMPILERS = 4;
+  private static final int MOST_COMPILERS = 6;
 
   /**
    * A heap that {@code isClaimed} gets its usual size from {@link HeapClaim}, and keeps it.
@@ -93,7 +93,10 @@ public final class JvmOptions {
     options.add("-XX:+ExitOnOutOfMemoryError");
     // Writing the counters' file can stall a pause for as long as the disk is busy.
     options.add("-XX:+PerfDisableSharedMem");
-    options.add("-XX:CICompilerCount=" + Math.min(helpers, MOST_COMPILERS));
+    // A new node's reads cost twice as much until half a minute's compiling is done, so that takes
+    // idle cores too. The JVM ends these threads when it has no work for them.
+    int compilers = Runtime.getRuntime().availableProcessors() / 2;
+    options.add("-XX:CICompilerCount=" + Math.clamp(compilers, LEAST_HELPERS, MOST_COMPILERS));
     // Less inlining gives code as quick as the default's, for three fifths of the compiler's time.
     options.addAll(
         List.of("-XX:MaxInlineLevel=7", "-XX:FreqInlineSize=150", "-XX:InlineSmallCode=1200"));
