@@ -10,9 +10,13 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tidemark.cache.fetch.CacheSettings;
+import tidemark.core.Rows;
 import tidemark.home.HomeLimits;
+import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.results.Source;
+import tidemark.sql.Call;
+import tidemark.sql.Shape;
 import tidemark.testkit.KnownBug;
 
 /** Sites that fetch the same table at about the same time. All times are simulated. */
@@ -89,6 +93,25 @@ class ColdSitesTest {
       assertNull(reads.get(i).error);
       assertEquals("[[%d]]".formatted(100 + i % 100), Scene.text(reads.get(i).value));
     }
+  }
+
+  @Test
+  void readsThatWaitForRowsAreNotOvertakenUntilTheyFail() {
+    Scene slow = new Scene(0, 1, PINNED, new HomeLimits(50, 500, 1 << 20));
+    slow.loadHotels();
+    slow.start(0);
+    slow.pass(2_000);
+    Shape shape = new Shape("SELECT price FROM nights WHERE hotel = $1 AND night = $2", List.of());
+    List<Scene.Pending<ReadResult>> reads = new ArrayList<>();
+    for (long i = 0; i < 600; i++) {
+      Call call = new Call(shape, Rows.encode(new Object[] {99 - i % 50, i / 50}), "UTC", 0);
+      reads.add(slow.ask(0, new Read(call, 0, Read.MAX_STALENESS_NANOS, 0)));
+      slow.pass(16);
+    }
+    slow.pass(5_000);
+
+    assertTrue(slow.rationedReads() > 0);
+    assertEquals(0, reads.stream().filter(read -> read.value == null).count());
   }
 
   @Test

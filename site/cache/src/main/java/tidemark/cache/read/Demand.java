@@ -52,6 +52,9 @@ public final class Demand {
 
   boolean hasWaitedForLog;
 
+  /** Whether it may go home ahead of the reads in the {@link MissQueues}. */
+  boolean hasTurn;
+
   /** How often rows have been gathered from neighbours for it. */
   int gathers;
 

@@ -45,14 +45,10 @@ final class Refills {
   private static final long NEIGHBOUR_RETRY_NANOS =
       HomeClient.PATIENCE_NANOS - 700 * Scheduler.MILLIS;
 
-  /**
-   * A read for which home has no room waits so long for the rows that are coming, and tries again.
-   */
-  private static final long RETRY_NANOS = 400 * Scheduler.MILLIS;
-
   private final CacheParts parts;
   private final Forwarder forwarder;
   private final Consumer<Demand> resolver;
+  private final MissQueues queues;
   private final Popularity popularity = new Popularity();
   private final Map<ResultKey, Refill> running = new HashMap<>();
   private int waiterCount;
@@ -61,6 +57,7 @@ final class Refills {
     this.parts = parts;
     this.forwarder = forwarder;
     this.resolver = resolver;
+    this.queues = new MissQueues(parts.scheduler(), parts.route()::roundTripNanos, resolver);
   }
 
   /** The reads that wait for a neighbour or for home. */
@@ -171,13 +168,22 @@ final class Refills {
             if (hadAll) {
               retryAll();
             } else {
-              forwarder.toHome(sender, this);
+              goHome(sender);
               held.demandFetch.fetchForLater(gaps, /* wasKept= */ held.results.get(key) != null);
             }
           };
       boolean mayGather = sender.gathers < MAX_GATHERS && timeLeft(sender) > NEIGHBOUR_RETRY_NANOS;
       if (!mayGather || !held.demandFetch.gather(gaps, onGathered)) {
         onGathered.accept(false);
+      }
+    }
+
+    private void goHome(Demand sender) {
+      if (held.isWarming() && queues.holdsBack(sender)) {
+        finish();
+        waiters.stream().skip(1).filter(waiter -> !queues.keep(waiter)).forEach(resolver);
+      } else {
+        forwarder.toHome(sender, this);
       }
     }
 
@@ -219,6 +225,9 @@ final class Refills {
           forwarder.toHome(waiter, waiter.sink);
         }
       }
+      if (owner == null) {
+        queues.onAnswer(call.shape());
+      }
     }
 
     /**
@@ -244,13 +253,12 @@ final class Refills {
       finish();
       Demand sender = waiters.getFirst();
       for (Demand waiter : waiters) {
+        if (error.is(SqlState.OVERLOADED) && held.isWarming() && queues.keep(waiter)) {
+          continue;
+        }
         if (error.state().equals(Neighbours.NO_ANSWER)) {
           waiter.mayHop &= timeLeft(waiter) > NEIGHBOUR_RETRY_NANOS;
           resolver.accept(waiter);
-        } else if (error.is(SqlState.OVERLOADED)
-            && held.isWarming()
-            && timeLeft(waiter) > RETRY_NANOS + parts.route().roundTripNanos()) {
-          parts.scheduler().schedule(RETRY_NANOS, () -> resolver.accept(waiter));
         } else if (waiter.equals(sender) || appliesTo(waiter, sender, error)) {
           waiter.sink.fail(error);
         } else {
