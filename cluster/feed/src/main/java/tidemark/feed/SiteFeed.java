@@ -51,6 +51,10 @@ public final class SiteFeed implements Feed, SiteRelay {
   private static final long HANDOVER_NANOS = 400 * Scheduler.MILLIS;
 
   private static final long SILENCE_NANOS = Membership.SILENT_TICKS * Membership.TICK_NANOS;
+
+  /** Three of a member's proofs are missing. */
+  private static final long LULL_NANOS = 3 * Membership.HEARTBEAT_TICKS * Membership.TICK_NANOS;
+
   private static final long TESTIFYING_PERIOD_NANOS = 150 * Scheduler.MILLIS;
   private static final Progress NOT_JOINED = new Progress(Epochs.NO_EPOCH, 0, List.of());
 
@@ -80,6 +84,7 @@ public final class SiteFeed implements Feed, SiteRelay {
   private long roundTripNanos;
   private long lastRequestId;
   private boolean homeSilent;
+  private @Nullable Long lullEndedNanos;
 
   /** Whether timestamps are positions in PostgreSQL's WAL, and so tell nothing of time. */
   private volatile boolean isMirror;
@@ -257,6 +262,11 @@ public final class SiteFeed implements Feed, SiteRelay {
   }
 
   @Override
+  public long nanosSinceLull() {
+    return lullEndedNanos == null ? Long.MAX_VALUE : scheduler.nowNanos() - lullEndedNanos;
+  }
+
+  @Override
   public boolean hasFreshProof() {
     return freshness.proofs().floor(probeClock.at(scheduler.nowNanos()), Read.MAX_STALENESS_NANOS)
         != UNPROVED;
@@ -373,9 +383,13 @@ public final class SiteFeed implements Feed, SiteRelay {
 
   private boolean accept(Proof proof) {
     boolean wasSilent = silenceNanos() > SILENCE_NANOS;
+    boolean endsLull = log != null && silenceNanos() > LULL_NANOS;
     Branch earlier = branch();
     if (!freshness.accept(proof, probeClock.nowNanos(), scheduler.nowNanos())) {
       return false;
+    }
+    if (endsLull) {
+      lullEndedNanos = scheduler.nowNanos();
     }
     if (homeSilent) {
       homeSilent = false;

@@ -17,6 +17,11 @@ public interface HomeRoute {
   /** How long ago home was last heard from, by way of the site; very long if never. */
   long silenceNanos();
 
+  /** How long ago home's proofs began to come again after a lull; very long if they had none. */
+  default long nanosSinceLull() {
+    return Long.MAX_VALUE;
+  }
+
   /** Whether a read with the default staleness could be proved fresh here now. */
   boolean hasFreshProof();
 

@@ -174,11 +174,12 @@ public final class DiskMirror implements HomeStore {
             && !leader.equals(name)
             && replica.obstacle() == null
             && !upstream.server().isEmpty();
-    if (!cue.takeTurn(replica.appliedCommits(), isInStep)) {
-      return;
-    }
     try {
-      upstream.rehearse();
+      switch (cue.next(replica.appliedCommits(), isInStep)) {
+        case WAIT -> {}
+        case REHEARSE -> upstream.rehearse();
+        case END -> upstream.endRehearsals();
+      }
     } catch (RuntimeException e) {
       LOG.warn("Cannot rehearse, so this node would be slower to take over", e);
     }
@@ -248,6 +249,7 @@ public final class DiskMirror implements HomeStore {
         .completeOnTimeout(false, CLOSING_PATIENCE.toSeconds(), TimeUnit.SECONDS)
         .join();
     threads.close();
+    upstream.endRehearsals();
     try {
       FileChannel held = lock;
       if (held != null) {

@@ -3,9 +3,9 @@ package tidemark.store;
 import java.time.Duration;
 
 /**
- * Decides when a follower rehearses for the lead: once, after PostgreSQL has shown itself busy. A
- * quiet one leaves a new leader no backlog, and so time enough for cold code. See
- * journal/changing-the-leader.md.
+ * Decides when a follower keeps itself ready to lead: once PostgreSQL has shown itself busy, and
+ * for as long as the follower is in step. A quiet server leaves a new leader no backlog, and so
+ * time enough to start from nothing. See journal/a-follower-that-is-ready.md.
  */
 final class RehearsalCue {
   static final Duration PERIOD = Duration.ofSeconds(1);
@@ -14,20 +14,31 @@ final class RehearsalCue {
   /** A node that has only just caught up needs the processors for that. */
   static final int SETTLED_PERIODS = 5;
 
-  private boolean hasRehearsed;
+  enum Turn {
+    WAIT,
+    REHEARSE,
+    /** Let go of whatever the rehearsals have kept. */
+    END
+  }
+
   private int periodsInStep;
+  private boolean wasInStep;
 
   /**
-   * Whether to rehearse now. Call it once in each period.
+   * Call it once in each period. A follower is out of step while it takes over, so the first such
+   * period ends nothing.
    *
    * @param isInStep whether this node follows a leader, keeps up with it, and reaches PostgreSQL
    */
-  boolean takeTurn(long appliedCommits, boolean isInStep) {
-    periodsInStep = isInStep ? Math.min(periodsInStep + 1, SETTLED_PERIODS) : 0;
-    if (hasRehearsed || periodsInStep < SETTLED_PERIODS || appliedCommits < BUSY_COMMITS) {
-      return false;
+  Turn next(long appliedCommits, boolean isInStep) {
+    boolean staysOut = !isInStep && !wasInStep;
+    wasInStep = isInStep;
+    periodsInStep = staysOut ? 0 : Math.min(periodsInStep + (isInStep ? 1 : 0), SETTLED_PERIODS);
+    if (staysOut) {
+      return Turn.END;
     }
-    hasRehearsed = true;
-    return true;
+    return isInStep && periodsInStep == SETTLED_PERIODS && appliedCommits >= BUSY_COMMITS
+        ? Turn.REHEARSE
+        : Turn.WAIT;
   }
 }

@@ -8,9 +8,17 @@ class RehearsalCueTest {
   private final RehearsalCue cue = new RehearsalCue();
 
   @Test
-  void aFollowerRehearsesOnceWhenItsServerHasBeenBusy() {
+  void aFollowerKeepsRehearsingOnceItsServerHasBeenBusy() {
     assertEquals(0, turnsIn(100, RehearsalCue.BUSY_COMMITS - 1, true));
-    assertEquals(1, turnsIn(100, RehearsalCue.BUSY_COMMITS, true));
+    assertEquals(100, turnsIn(100, RehearsalCue.BUSY_COMMITS, true));
+  }
+
+  @Test
+  void whatAFollowerHasKeptOutlastsAChangeOfLeaderButNotALongerAbsence() {
+    turnsIn(100, RehearsalCue.BUSY_COMMITS, true);
+    assertEquals(RehearsalCue.Turn.WAIT, cue.next(RehearsalCue.BUSY_COMMITS, false));
+    assertEquals(RehearsalCue.Turn.END, cue.next(RehearsalCue.BUSY_COMMITS, false));
+    assertEquals(0, turnsIn(RehearsalCue.SETTLED_PERIODS - 1, RehearsalCue.BUSY_COMMITS, true));
   }
 
   @Test
@@ -23,7 +31,7 @@ class RehearsalCueTest {
   private int turnsIn(int periods, long appliedCommits, boolean isInStep) {
     int turns = 0;
     for (int i = 0; i < periods; i++) {
-      turns += cue.takeTurn(appliedCommits, isInStep) ? 1 : 0;
+      turns += cue.next(appliedCommits, isInStep) == RehearsalCue.Turn.REHEARSE ? 1 : 0;
     }
     return turns;
   }

@@ -33,6 +33,11 @@ record LocatedMirror(Mirror mirror, PostgresUrl url) implements RemoteUpstream {
   }
 
   @Override
+  public void endRehearsals() {
+    mirror.endRehearsals();
+  }
+
+  @Override
   public String database() {
     return url.database();
   }

@@ -10,6 +10,7 @@ import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.catalog.Tripwires;
 import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.PostgresUrl;
 import tidemark.postgres.seal.SealSource;
 import tidemark.postgres.stream.Preview;
 import tidemark.postgres.stream.StreamWatcher;
@@ -42,6 +43,17 @@ public interface Feed {
 
     @Override
     void close();
+  }
+
+  default Link connect(PostgresUrl url) throws SQLException, InterruptedException {
+    return Link.open(url);
+  }
+
+  /**
+   * Whether the catalog has been as in a reading ever since this place in the WAL. It errs to no.
+   */
+  default boolean hasStoodSince(ServerCatalog reading, long position) {
+    return false;
   }
 
   /** What keeps the server from being followed. */

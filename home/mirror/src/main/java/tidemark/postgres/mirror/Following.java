@@ -209,7 +209,7 @@ final class Following implements Upstream.Follower {
         eagerTries = EAGER_TRIES;
       }
       while (!isStopped) {
-        try (Link link = Link.open(settings.url())) {
+        try (Link link = feed.connect(settings.url())) {
           control = link;
           follow(link);
         } catch (SQLException e) {
@@ -305,6 +305,9 @@ final class Following implements Upstream.Follower {
               settings.limits().heldBytes(),
               settings.takeOutList(),
               counters);
+      if (anchor != null && feed.hasStoodSince(current.server(), anchor.position())) {
+        current.onCatalogOlderThanLastSeal();
+      }
       // A server that is short of connections must not count as one that cannot send.
       stream.awaitConnections();
       tables = current;
@@ -369,7 +372,7 @@ final class Following implements Upstream.Follower {
     }
   }
 
-  private static long serverPosition(Link link) throws SQLException {
+  static long serverPosition(Link link) throws SQLException {
     return link.one("SELECT (pg_current_wal_insert_lsn() - '0/0')::int8", row -> row.getLong(1));
   }
 

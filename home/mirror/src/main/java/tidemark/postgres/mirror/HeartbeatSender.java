@@ -28,7 +28,7 @@ import tidemark.postgres.stream.StreamedCommit;
  * that a write need not wait for the round trip of a heartbeat that left just before it.
  */
 final class HeartbeatSender {
-  private static final int LANES = 2;
+  static final int LANES = 2;
   private static final long IDLE_PERIOD_NANOS = 50 * Scheduler.MILLIS;
   private static final long BUSY_PERIOD_NANOS = 10 * Scheduler.MILLIS;
 

@@ -29,6 +29,7 @@ public final class Mirror implements Upstream {
   private final Offsets offsets;
   private final SlotHold slot;
   private final Counters counters;
+  private final AdvanceReading advance;
   private volatile EarlyFrame.Outlet earlyOutlet = EarlyFrame.Outlet.NONE;
   private volatile @Nullable Following following;
   private volatile Set<Integer> idleRestores = Set.of();
@@ -41,6 +42,7 @@ public final class Mirror implements Upstream {
     this.settings = settings;
     this.slot = slot;
     this.offsets = offsets;
+    advance = new AdvanceReading(settings);
     counters =
         new Counters(
             metrics.counter("tidemark_postgres_seals_total", "Heartbeats that closed a timestamp."),
@@ -126,9 +128,13 @@ public final class Mirror implements Upstream {
     };
   }
 
-  /** See {@link OpeningRehearsal}. Any thread may call it. */
+  /** See {@link AdvanceReading}. Any thread may call it, and the next. */
   public void rehearse() {
-    OpeningRehearsal.run(settings);
+    advance.renew();
+  }
+
+  public void endRehearsals() {
+    advance.end();
   }
 
   public SlotHold slot() {
@@ -141,7 +147,8 @@ public final class Mirror implements Upstream {
         slot.streamName(intake),
         counters.fingerprints,
         new Restores(() -> idleRestores),
-        intake::catalog);
+        intake::catalog,
+        advance);
   }
 
   /** See {@link Restores#Restores}. Any thread may call it. */

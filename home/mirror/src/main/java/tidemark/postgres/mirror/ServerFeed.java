@@ -1,6 +1,7 @@
 package tidemark.postgres.mirror;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -16,6 +17,7 @@ import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.PostgresUrl;
 import tidemark.postgres.stream.Assembler;
 import tidemark.postgres.stream.ChangeStream;
 import tidemark.sql.catalog.Catalog;
@@ -23,11 +25,19 @@ import tidemark.sql.catalog.Definitions;
 
 /** A real server's feed. */
 final class ServerFeed implements Feed {
+  /** The keeper begins with a whole reading of the catalog, which would hold up the first seals. */
+  private static final Duration KEEPERS_DELAY = Duration.ofMillis(500);
+
   private final MirrorSettings settings;
   private final String streamName;
   private final LongAdder looks;
   private final Keeper keeper;
   private final Supplier<Catalog> sealed;
+  private final AdvanceReading advance;
+
+  /** Null unless the present link was made in advance. */
+  private AdvanceReading.@Nullable Ready ready;
+
   private @Nullable CatalogReader catalog;
   private @Nullable Link catalogLink;
 
@@ -36,7 +46,9 @@ final class ServerFeed implements Feed {
       String streamName,
       LongAdder looks,
       Restores restores,
-      Supplier<Catalog> sealed) {
+      Supplier<Catalog> sealed,
+      AdvanceReading advance) {
+    this.advance = advance;
     this.sealed = sealed;
     this.settings = settings;
     this.streamName = streamName;
@@ -48,7 +60,27 @@ final class ServerFeed implements Feed {
             restores,
             settings.plannedStop(),
             settings.takeOutList());
-    keeper.start();
+    keeper.start(advance.isReady() ? KEEPERS_DELAY : Duration.ZERO);
+  }
+
+  @Override
+  public Link connect(PostgresUrl url) throws SQLException, InterruptedException {
+    ready = advance.take();
+    if (ready == null) {
+      return Link.open(url);
+    }
+    catalogLink = ready.link();
+    catalog = ready.reader();
+    catalog.turnToSites(Definitions.of(sealed.get()));
+    catalogLink.dialSiblingsAhead(HeartbeatSender.LANES);
+    return catalogLink;
+  }
+
+  @Override
+  public boolean hasStoodSince(ServerCatalog reading, long position) {
+    return ready != null
+        && ready.position() <= position
+        && ready.fingerprint().equals(reading.fingerprint());
   }
 
   @Override
@@ -57,7 +89,11 @@ final class ServerFeed implements Feed {
     if (stop.isOn() && !link.one("SELECT pg_is_in_recovery()", row -> row.getBoolean(1))) {
       stop.onServer(link.serverStart());
     }
-    return stop.forbidsSlot() ? List.of(PlannedStop.UPGRADE) : Requirements.toFollow(link);
+    if (stop.forbidsSlot()) {
+      return List.of(PlannedStop.UPGRADE);
+    }
+    // A leader that had gone on would not have asked again either.
+    return ready != null && ready.isFit() ? List.of() : Requirements.toFollow(link);
   }
 
   @Override

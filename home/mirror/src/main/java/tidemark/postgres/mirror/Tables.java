@@ -218,6 +218,17 @@ final class Tables {
     }
   }
 
+  /**
+   * The first reading shows the catalog as it has been since before the last seal. So a backlog can
+   * be sealed in parts, as it could have been by the leader that made that seal.
+   */
+  void onCatalogOlderThanLastSeal() {
+    if (all.stream().noneMatch(MirroredTable::isAltered)) {
+      standing = Standing.PASSED;
+      readings.add(new LateCatalog.Judged(server, verdicts));
+    }
+  }
+
   /** Any thread may call it. */
   Verification verify() {
     return selfCheck.verify();

@@ -188,6 +188,11 @@ final class Home implements AutoCloseable {
     return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
+  /** Has a follower read the catalog in advance, as it does by itself beside a busy server. */
+  void rehearse(String name) {
+    running.get(name).mirror.rehearse();
+  }
+
   void sendEarlyTo(EarlyFrame.Outlet outlet) {
     running.values().forEach(node -> node.mirror.sendEarlyTo(outlet));
   }
@@ -195,6 +200,7 @@ final class Home implements AutoCloseable {
   void stop(String name) {
     Running node = running.remove(name);
     node.store.close();
+    node.mirror.endRehearsals();
     node.side.close();
     node.thread.close();
     accords.get(name).close();

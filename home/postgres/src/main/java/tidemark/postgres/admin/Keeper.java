@@ -1,6 +1,7 @@
 package tidemark.postgres.admin;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,6 +52,7 @@ public final class Keeper implements AutoCloseable {
   /** Since when PostgreSQL has been refusing updates on our account; null if it is not. */
   private @Nullable Long refusingNanos;
 
+  private Duration firstDelay = Duration.ZERO;
   private boolean isSlotStuck;
   private long watches;
   private volatile @Nullable Denial denial;
@@ -75,7 +77,9 @@ public final class Keeper implements AutoCloseable {
     this.filter = filter;
   }
 
-  public void start() {
+  /** A {@link #nudge} ends the delay. */
+  public void start(Duration delay) {
+    firstDelay = delay;
     thread.start();
   }
 
@@ -117,6 +121,7 @@ public final class Keeper implements AutoCloseable {
 
   private void run() {
     try {
+      var _ = nudges.tryAcquire(firstDelay.toNanos(), TimeUnit.NANOSECONDS);
       while (true) {
         try (Link link = Link.open(url)) {
           keep(link);

@@ -90,8 +90,8 @@ public final class CatalogReader {
   private final Supplier<TableFilter> newestFilter;
   private final Section code = new Section();
 
-  /** What the sites had as this reader was made; null if no site gets its readings. */
-  private final @Nullable Definitions sealed;
+  /** What the sites had before its readings for them began; null if no site gets those. */
+  private @Nullable Definitions sealed;
 
   /** That of the last reading. */
   private TableFilter filter;
@@ -127,6 +127,11 @@ public final class CatalogReader {
   /** For readings that no site gets. Comparing the rules of time zones takes a second or two. */
   public static CatalogReader withoutZones(Link link, TableFilter filter) {
     return new CatalogReader(link, () -> filter, null);
+  }
+
+  /** Sites get its readings from now on. They have these definitions. */
+  public void turnToSites(Definitions theirs) {
+    sealed = theirs;
   }
 
   public ServerCatalog read() throws SQLException {

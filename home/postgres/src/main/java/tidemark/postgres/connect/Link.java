@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -91,6 +93,8 @@ public final class Link implements AutoCloseable {
   private final Connection connection;
   private final PostgresUrl url;
   private final List<Link> siblings = new CopyOnWriteArrayList<>();
+  private final Queue<CompletableFuture<Optional<Link>>> dialledAhead =
+      new ConcurrentLinkedQueue<>();
   private volatile boolean isWaiting;
   private volatile boolean isClosed;
   private String primary = "";
@@ -112,6 +116,32 @@ public final class Link implements AutoCloseable {
 
   /** Another connection to the same run of the same server, which is closed with this one. */
   public Link openSibling() throws SQLException {
+    CompletableFuture<Optional<Link>> dialled = dialledAhead.poll();
+    Optional<Link> sibling = dialled == null ? Optional.empty() : dialled.join();
+    return sibling.isPresent() ? sibling.get() : dialSibling();
+  }
+
+  /** Begins to dial for the next calls of {@link #openSibling}, on other threads. */
+  public void dialSiblingsAhead(int count) {
+    for (int i = 0; i < count; i++) {
+      CompletableFuture<Optional<Link>> dialled = new CompletableFuture<>();
+      dialledAhead.add(dialled);
+      url.machine()
+          .start(
+              "postgres-dial",
+              () -> {
+                try {
+                  dialled.complete(Optional.of(dialSibling()));
+                } catch (SQLException _) {
+                  // Whoever needs it dials again, and hears what is wrong.
+                } finally {
+                  dialled.complete(Optional.empty());
+                }
+              });
+    }
+  }
+
+  private Link dialSibling() throws SQLException {
     Link sibling = openBeside();
     siblings.add(sibling);
     if (isClosed) {

@@ -23,8 +23,11 @@ public interface RemoteUpstream extends Upstream {
   /** Drops a slot that holds too much, as a leader would. It may block. */
   default void guardSlot() {}
 
-  /** Goes through what a new leader asks of it first, and changes nothing. It may block. */
+  /** Gets ready to be followed, or stays so, and changes nothing. It may block. */
   default void rehearse() {}
+
+  /** Lets go of what that has kept, such as a connection. */
+  default void endRehearsals() {}
 
   /** Whether it has no {@link #server} although it would use any that answered. */
   default boolean isCutOff() {

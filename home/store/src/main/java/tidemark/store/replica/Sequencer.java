@@ -42,7 +42,6 @@ import tidemark.store.state.ReplicatedLog;
  */
 final class Sequencer {
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
-  private static final long STALL_NANOS = 4 * Scheduler.SECONDS;
 
   /** Recording a refusal takes room too, so after this many the disk must show that it has some. */
   private static final int MAX_RECORDED_REFUSALS = 100_000;
@@ -60,6 +59,7 @@ final class Sequencer {
   private final StoreLimits limits;
   private final Writer.@Nullable Factory writers;
   private final @Nullable Upstream upstream;
+  private final StallLimit stallLimit = new StallLimit();
   private Outcomes outcomes = new Outcomes();
   private @Nullable ReplicatedLog log;
   private @Nullable Storage storage;
@@ -172,11 +172,15 @@ final class Sequencer {
   void onTick() {
     long nowNanos = environment.nanos().getAsLong();
     long waitedNanos = tenure == null ? nowNanos - openedNanos : tenure.stalledNanos(nowNanos);
-    if (waitedNanos > STALL_NANOS) {
+    long limitNanos = stallLimit.at(nowNanos);
+    if (waitedNanos > limitNanos) {
       if (tenure != null) {
         LOG.warn(
             "A batch of commits is not durable and applied after {} s: starting afresh",
-            STALL_NANOS / Scheduler.SECONDS);
+            limitNanos / Scheduler.SECONDS);
+        if (upstream != null) {
+          stallLimit.onStall(nowNanos);
+        }
       }
       endTenure();
     }

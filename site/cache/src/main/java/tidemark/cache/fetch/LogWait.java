@@ -41,8 +41,14 @@ public final class LogWait {
     long nowNanos = scheduler.nowNanos();
     long roundTrip = route.roundTripNanos();
     // A lost frame is repaired in one round trip. A stream that is silent for longer has stalled.
-    boolean stalled = nowNanos - frameNanos > roundTrip * 3 / 2 + IDLE_GAP_NANOS;
-    return !stalled && route.isPlausible(ts) && parkFor(roundTrip + MIN_WAIT_NANOS, ts, resume);
+    long stallNanos = roundTrip * 3 / 2 + IDLE_GAP_NANOS;
+    // But the first proof after a lull overtakes its large frame, and all reads that have waited
+    // would go home together.
+    long resumingNanos = stallNanos - route.nanosSinceLull();
+    boolean stalled = nowNanos - frameNanos > stallNanos && resumingNanos <= 0;
+    return !stalled
+        && route.isPlausible(ts)
+        && parkFor(Math.max(roundTrip + MIN_WAIT_NANOS, resumingNanos), ts, resume);
   }
 
   /** Likewise, but for a given time, however the log is faring. */
