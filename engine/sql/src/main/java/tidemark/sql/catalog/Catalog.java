@@ -3,6 +3,7 @@ package tidemark.sql.catalog;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 
@@ -14,27 +15,81 @@ public final class Catalog {
   private final int nextId;
   private final List<Table> tables;
   private final @Nullable Origin origin;
-  private final Map<String, Table> byName = new HashMap<>();
-  private final Map<Integer, Table> byIndexId = new HashMap<>();
+  private final PersistentMap<String, Table> byName;
+  private final PersistentMap<Integer, Table> byIndexId;
 
   Catalog(long version, int nextId, List<Table> tables) {
     this(version, nextId, tables, null);
   }
 
   Catalog(long version, int nextId, List<Table> tables, @Nullable Origin origin) {
+    this(
+        version,
+        nextId,
+        tables,
+        origin,
+        PersistentMap.copyOf(byName(tables)),
+        PersistentMap.copyOf(byIndexId(tables)));
+  }
+
+  private Catalog(
+      long version,
+      int nextId,
+      List<Table> tables,
+      @Nullable Origin origin,
+      PersistentMap<String, Table> byName,
+      PersistentMap<Integer, Table> byIndexId) {
     this.origin = origin;
     this.version = version;
     this.nextId = nextId;
     this.tables = List.copyOf(tables);
-    for (Table table : tables) {
-      byName.put(table.name(), table);
-      table.indexes().forEach(index -> byIndexId.put(index.id(), table));
-    }
+    this.byName = byName;
+    this.byIndexId = byIndexId;
+  }
+
+  private static Map<String, Table> byName(List<Table> tables) {
+    Map<String, Table> byName = new HashMap<>();
+    tables.forEach(table -> byName.put(table.name(), table));
+    return byName;
+  }
+
+  private static Map<Integer, Table> byIndexId(List<Table> tables) {
+    Map<Integer, Table> byId = new HashMap<>();
+    tables.forEach(table -> table.indexes().forEach(index -> byId.put(index.id(), table)));
+    return byId;
   }
 
   /** The catalog of a mirror, which has only the tables that are wholly copied and current. */
   public static Catalog mirroring(Origin origin, int nextId, List<Table> tables) {
     return new Catalog(0, nextId, tables, origin);
+  }
+
+  /** The same, but it shares with this one all that the two have in common. */
+  public Catalog successor(Origin newOrigin, int newNextId, List<Table> newTables) {
+    ListChange<Table> change = ListChange.between(tables, newTables);
+    return new Catalog(
+        0,
+        newNextId,
+        newTables,
+        newOrigin,
+        byName.with(byName(change.gone()).keySet(), byName(change.added())),
+        byIndexId.with(byIndexId(change.gone()).keySet(), byIndexId(change.added())));
+  }
+
+  /** This mirror's catalog with other definitions. */
+  public Catalog with(Definitions definitions) {
+    Origin old = Objects.requireNonNull(origin);
+    return new Catalog(
+        version,
+        nextId,
+        tables,
+        new Origin(old.database(), old.walOffset(), definitions),
+        byName,
+        byIndexId);
+  }
+
+  Map<String, Table> byName() {
+    return byName;
   }
 
   /** Null unless the database is a mirror of PostgreSQL. */
@@ -48,7 +103,7 @@ public final class Catalog {
   }
 
   public Catalog withVersion(long commitTs) {
-    return new Catalog(commitTs, nextId, tables, origin);
+    return new Catalog(commitTs, nextId, tables, origin, byName, byIndexId);
   }
 
   /** Whether they differ in nothing but their versions. */
@@ -122,10 +177,9 @@ public final class Catalog {
 
   /** The ids of the indexes that a later catalog no longer has. */
   public List<Integer> indexesMissingFrom(Catalog later) {
-    return tables().stream()
-        .flatMap(table -> table.indexes().stream())
-        .map(Index::id)
-        .filter(id -> later.index(id) == null)
+    return PersistentMap.differingKeys(byIndexId, later.byIndexId).stream()
+        .filter(id -> !later.byIndexId.containsKey(id))
+        .sorted()
         .toList();
   }
 }

@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tidemark.sql.Limits;
 import tidemark.sql.catalog.Definitions.Entry;
 import tidemark.sql.catalog.Definitions.Mirrored;
@@ -58,6 +57,7 @@ public final class CatalogChange {
     roles.addAll(differing(old.roles(), now.roles(), CatalogChange::haveSameRights));
     differing(old.schemas(), now.schemas(), Schema::equals)
         .forEach(name -> addChanges(name, old, now));
+    Set<String> changedTables = differing(before.byName(), after.byName(), this::isSame);
     List<Map.Entry<Name, Entry>> dependents = new ArrayList<>();
     now.schemas()
         .forEach(
@@ -67,7 +67,7 @@ public final class CatalogChange {
                     .forEach(
                         (name, entry) -> {
                           if (entry instanceof Mirrored table
-                              && !isSame(before.table(table.name()), after.table(table.name()))) {
+                              && changedTables.contains(table.name())) {
                             names.add(new Name(schemaName, name));
                           } else if (entry instanceof View
                               || (entry instanceof Mirrored table && table.security() != null)) {
@@ -160,9 +160,9 @@ public final class CatalogChange {
     }
   }
 
-  private boolean isSame(@Nullable Table one, @Nullable Table other) {
-    if (countsColumns || one == null || other == null) {
-      return Objects.equals(one, other);
+  private boolean isSame(Table one, Table other) {
+    if (countsColumns) {
+      return one.equals(other);
     }
     return one.primaryKey().id() == other.primaryKey().id()
         && one.goneParts().equals(other.goneParts());
@@ -198,18 +198,14 @@ public final class CatalogChange {
         && one.bypassesPolicies() == other.bypassesPolicies();
   }
 
-  @SuppressWarnings("ReferenceEquality") // A patched catalog shares most of its entries.
   private static <T> Set<String> differing(
       Map<String, T> before, Map<String, T> after, BiPredicate<T, T> isSame) {
-    Set<String> keys = new HashSet<>();
-    before.forEach(
-        (key, one) -> {
-          T other = after.get(key);
-          if (one != other && (other == null || !isSame.test(one, other))) {
-            keys.add(key);
-          }
-        });
-    after.keySet().stream().filter(key -> !before.containsKey(key)).forEach(keys::add);
+    Set<String> keys = PersistentMap.differingKeys(before, after);
+    keys.removeIf(
+        key ->
+            before.containsKey(key)
+                && after.containsKey(key)
+                && isSame.test(before.get(key), after.get(key)));
     return keys;
   }
 

@@ -1,5 +1,6 @@
 package tidemark.sql.catalog;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -8,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -37,16 +40,15 @@ public final class CatalogPatch {
     Map<String, List<String>> goneRelations = new HashMap<>();
     schemas.replaceAll(
         (name, schema) -> {
-          Map<String, Entry> earlier = relationsOf(old, name);
+          Map<String, Entry> earlier = old.relationsOf(name);
           goneRelations.put(name, gone(earlier, schema.relations()));
           return schema.with(changed(earlier, schema.relations()));
         });
     Definitions definitions = Definitions.NONE.with(changed(old.roles(), now.roles()), schemas);
-    List<Table> tables =
-        after.tables().stream().filter(table -> !table.equals(before.table(table.name()))).toList();
+    List<Table> tables = List.copyOf(changed(before.byName(), after.byName()).values());
     ByteWriter out = new ByteWriter().varLong(before.version());
     out.bytes(Catalog.mirroring(new Origin("", 0, definitions), after.nextId(), tables).encode());
-    writeNames(gone(byName(before), byName(after)), out);
+    writeNames(gone(before.byName(), after.byName()), out);
     writeNames(gone(old.roles(), now.roles()), out);
     writeNames(gone(old.schemas(), now.schemas()), out);
     out.list(
@@ -65,23 +67,20 @@ public final class CatalogPatch {
     Origin origin = Objects.requireNonNull(before.origin());
     Definitions old = origin.definitions();
     Definitions changed = Objects.requireNonNull(changes.origin()).definitions();
-    Map<String, Table> tables = patched(byName(before), readNames(in), byName(changes));
+    List<Table> tables = patched(before, readNames(in), changes.tables());
     Map<String, Definitions.Role> roles = patched(old.roles(), readNames(in), changed.roles());
     Map<String, Schema> schemas = patched(old.schemas(), readNames(in), changed.schemas());
     BiFunction<String, List<String>, Map.Entry<String, Schema>> whole =
         (name, gone) -> {
           Schema schema = Objects.requireNonNull(changed.schemas().get(name));
-          return Map.entry(
-              name, schema.with(patched(relationsOf(old, name), gone, schema.relations())));
+          return Map.entry(name, schema.with(old.relationsOf(name).with(gone, schema.relations())));
         };
     in.list(from -> whole.apply(from.string(), readNames(from)))
         .forEach(each -> schemas.put(each.getKey(), each.getValue()));
-    return Catalog.mirroring(
+    return before.successor(
         new Origin(origin.database(), origin.walOffset(), old.with(roles, schemas)),
         changes.nextId(),
-        tables.values().stream()
-            .sorted(Comparator.comparingInt(table -> table.primaryKey().id()))
-            .toList());
+        tables);
   }
 
   /** Whether all but the roles and the schemas is the same. */
@@ -96,25 +95,28 @@ public final class CatalogPatch {
     return out.toBytes();
   }
 
-  private static Map<String, Entry> relationsOf(Definitions definitions, String schemaName) {
-    Schema schema = definitions.schemas().get(schemaName);
-    return schema == null ? Map.of() : schema.relations();
-  }
-
-  private static Map<String, Table> byName(Catalog catalog) {
-    Map<String, Table> tables = new LinkedHashMap<>();
-    catalog.tables().forEach(table -> tables.put(table.name(), table));
-    return tables;
-  }
-
   private static <T> Map<String, T> changed(Map<String, T> before, Map<String, T> after) {
-    Map<String, T> changed = new HashMap<>(after);
-    changed.entrySet().removeIf(each -> each.getValue().equals(before.get(each.getKey())));
-    return changed;
+    return PersistentMap.differingKeys(before, after).stream()
+        .filter(after::containsKey)
+        .collect(Collectors.toMap(name -> name, after::get));
   }
 
-  private static List<String> gone(Map<String, ?> before, Map<String, ?> after) {
-    return before.keySet().stream().filter(name -> !after.containsKey(name)).toList();
+  private static <T> List<String> gone(Map<String, T> before, Map<String, T> after) {
+    return PersistentMap.differingKeys(before, after).stream()
+        .filter(name -> !after.containsKey(name))
+        .toList();
+  }
+
+  private static List<Table> patched(Catalog before, List<String> gone, List<Table> changed) {
+    List<Table> replaced =
+        Stream.concat(gone.stream(), changed.stream().map(Table::name))
+            .map(before::table)
+            .filter(Objects::nonNull)
+            .toList();
+    List<Table> tables = new ArrayList<>(ListChange.without(before.tables(), replaced));
+    tables.addAll(changed);
+    tables.sort(Comparator.comparingInt(table -> table.primaryKey().id()));
+    return tables;
   }
 
   private static <T> Map<String, T> patched(

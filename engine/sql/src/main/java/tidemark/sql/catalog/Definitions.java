@@ -87,6 +87,12 @@ public record Definitions(
     return origin == null ? NONE : origin.definitions();
   }
 
+  /** None if there is no such schema. */
+  public PersistentMap<String, Entry> relationsOf(String schemaName) {
+    Schema schema = schemas.get(schemaName);
+    return PersistentMap.copyOf(schema == null ? Map.of() : schema.relations);
+  }
+
   /** As {@link Routine#functions}. */
   public List<UserFunction> functionsNamed(String name) {
     Routine routine = routines.get(name);
@@ -170,6 +176,10 @@ public record Definitions(
       Set<String> routines,
       Set<String> types,
       Map<String, ServerType> enums) {
+    public Schema {
+      relations = PersistentMap.copyOf(relations);
+    }
+
     public Schema with(Map<String, Entry> otherRelations) {
       return new Schema(users, otherRelations, routines, types, enums);
     }

@@ -3,9 +3,8 @@ package tidemark.sql.catalog;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.DifferingZones;
 import tidemark.sql.catalog.Definitions.Entry;
@@ -27,54 +26,55 @@ public final class Surveyed {
   }
 
   /**
-   * A catalog with statistics.
+   * Definitions with statistics.
    *
-   * @param statistics is given each table, and its entry in the earlier catalog if that has the
-   *     same columns
+   * @param earlier some that have them
+   * @param settled what those were made from, as far as their statistics will still do
+   * @param statistics is given each other table, and its earlier entry if that has the same columns
    */
-  public static Catalog with(
-      Catalog catalog,
-      Catalog earlier,
+  public static Definitions with(
+      Definitions definitions,
+      Definitions earlier,
+      Definitions settled,
       BiFunction<Mirrored, @Nullable Mirrored, TableStatistics> statistics,
-      Function<Definitions, DifferingZones> zones) {
-    Map<String, Mirrored> before = new HashMap<>();
-    tables(earlier).forEach(table -> before.put(table.name(), table));
-    Origin origin = Objects.requireNonNull(catalog.origin());
-    Definitions definitions = origin.definitions();
-    Map<String, Schema> schemas = new HashMap<>();
-    definitions
-        .schemas()
-        .forEach(
-            (name, schema) -> {
-              Map<String, Entry> relations = new HashMap<>(schema.relations());
-              relations.replaceAll(
-                  (_, entry) -> {
-                    if (!(entry instanceof Mirrored table)) {
-                      return entry;
-                    }
-                    Mirrored old = before.get(table.name());
-                    boolean isSame = old != null && old.columns().equals(table.columns());
-                    Mirrored now = table.with(statistics.apply(table, isSame ? old : null));
-                    return now.equals(old) ? old : now;
-                  });
-              schemas.put(name, schema.with(relations));
-            });
-    return Catalog.mirroring(
-        new Origin(
-            origin.database(),
-            origin.walOffset(),
-            new Definitions(
-                definitions.serverVersion(),
-                definitions.roles(),
-                schemas,
-                definitions.collations(),
-                definitions.hasOwnCasts(),
-                definitions.routines(),
-                definitions.plainTypes(),
-                zones.apply(definitions),
-                definitions.serverStart(),
-                definitions.takenOut())),
-        catalog.nextId(),
-        catalog.tables());
+      DifferingZones zones) {
+    Map<String, Schema> schemas = new HashMap<>(definitions.schemas());
+    schemas.replaceAll(
+        (name, schema) -> {
+          PersistentMap<String, Entry> before = earlier.relationsOf(name);
+          Map<String, Entry> source = settled.relationsOf(name);
+          Set<String> due = PersistentMap.differingKeys(source, schema.relations());
+          Map<String, Entry> made = new HashMap<>();
+          for (String relation : due) {
+            Entry entry = schema.relations().get(relation);
+            if (entry instanceof Mirrored table) {
+              made.put(relation, informed(table, before.get(relation), statistics));
+            } else if (entry != null) {
+              made.put(relation, entry);
+            }
+          }
+          return schema.with(source.isEmpty() ? made : before.with(due, made));
+        });
+    return new Definitions(
+        definitions.serverVersion(),
+        definitions.roles(),
+        schemas,
+        definitions.collations(),
+        definitions.hasOwnCasts(),
+        definitions.routines(),
+        definitions.plainTypes(),
+        zones,
+        definitions.serverStart(),
+        definitions.takenOut());
+  }
+
+  private static Mirrored informed(
+      Mirrored table,
+      @Nullable Entry before,
+      BiFunction<Mirrored, @Nullable Mirrored, TableStatistics> statistics) {
+    Mirrored old =
+        before instanceof Mirrored same && same.columns().equals(table.columns()) ? same : null;
+    Mirrored now = table.with(statistics.apply(table, old));
+    return old != null && now.equals(old) ? old : now;
   }
 }

@@ -11,19 +11,23 @@ record Kept(int primaryIndexId, RowBasis basis, Parts parts) {
   /** Earlier forms began with the number of tables, so they read this as none. */
   private static final int LEAD = 0;
 
-  /** The database is the one whose slot is being followed, or 0. */
-  static byte[] encode(long database, List<Kept> tables) {
-    return new ByteWriter()
+  /**
+   * The database is the one whose slot is being followed, or 0. Each table is as it encodes itself.
+   */
+  static byte[] encode(long database, List<byte[]> tables) {
+    return new ByteWriter(tables.stream().mapToInt(table -> table.length).sum() + 4 * Long.BYTES)
         .varLong(LEAD)
         .varLong(ColumnTypes.VERSION)
-        .list(tables, Kept::writeTo)
+        .list(tables, (table, out) -> out.raw(table))
         .varLong(database)
         .toBytes();
   }
 
-  private void writeTo(ByteWriter out) {
+  byte[] encode() {
+    ByteWriter out = new ByteWriter();
     basis.writeTo(out.varLong(primaryIndexId));
     parts.writeTo(out);
+    return out.toBytes();
   }
 
   /** None if another release stored them in another way. */

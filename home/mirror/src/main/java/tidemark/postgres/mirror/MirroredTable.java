@@ -456,6 +456,13 @@ final class MirroredTable {
     return !isServed() || comparison != null || upkeep.isUnderWay() || hasUnpublishedHeap();
   }
 
+  /**
+   * Whether a seal has no work to do on it but the stream's, even after a reading of the catalog.
+   */
+  boolean isAtRest() {
+    return form.isSettled() && !isRestless();
+  }
+
   boolean hasRowsToPurge() {
     return upkeep.hasKeysToPurge();
   }
@@ -599,6 +606,10 @@ final class MirroredTable {
 
   Kept kept() {
     return form.kept();
+  }
+
+  byte[] keptBytes() {
+    return form.keptBytes();
   }
 
   String name() {

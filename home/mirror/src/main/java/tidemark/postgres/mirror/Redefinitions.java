@@ -64,13 +64,12 @@ final class Redefinitions {
     if (isWide || wasWideAhead) {
       ids.add(Touch.CATALOG);
     } else {
-      Set<Integer> servedBefore = after.equals(before) ? Set.of() : Translation.servedIn(before);
-      Set<Integer> servedAfter = after.equals(before) ? Set.of() : Translation.servedIn(after);
+      Set<Integer> switched = Translation.servedInOnlyOne(before, after);
       for (MirroredTable table : tables) {
         int id = table.table().primaryKey().id();
         if (altered.contains(table.oid())
             || alteredAhead.contains(table.oid())
-            || servedBefore.contains(id) != servedAfter.contains(id)
+            || switched.contains(id)
             || !Objects.equals(before.tableOfIndex(id), after.tableOfIndex(id))) {
           ids.addAll(List.of(id, id | Footprint.DEFINITION));
         }

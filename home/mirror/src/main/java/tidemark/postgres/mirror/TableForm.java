@@ -3,6 +3,7 @@ package tidemark.postgres.mirror;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,12 @@ final class TableForm {
   private @Nullable RowBasis missingFor;
   private boolean isSettled;
 
+  /** The last answer of {@link #keptBytes}, and what it was made from. */
+  private Map.@Nullable Entry<Kept, byte[]> encoded;
+
+  /** Whether it is known to have every index that it should. */
+  private boolean isIndexed;
+
   /** Those of PostgreSQL's indexes that are not built until they have been read. */
   private Set<IndexKey> unread;
 
@@ -64,6 +71,19 @@ final class TableForm {
     return new Kept(stored.table().primaryKey().id(), basis, parts);
   }
 
+  byte[] keptBytes() {
+    Kept kept = kept();
+    if (encoded == null || !encoded.getKey().equals(kept)) {
+      encoded = Map.entry(kept, kept.encode());
+    }
+    return encoded.getValue();
+  }
+
+  /** Whether it has taken up the last reading that it was given. */
+  boolean isSettled() {
+    return isSettled;
+  }
+
   RowFate successionTo(Followable source) {
     return new RowFate(basis, source.basis());
   }
@@ -81,6 +101,7 @@ final class TableForm {
     }
     stored = new Stored(source, Translation.renamed(stored.table(), source));
     isSettled = false;
+    isIndexed = false;
   }
 
   /** Why rows may have changed unseen since the last settlement, or null. */
@@ -141,7 +162,8 @@ final class TableForm {
 
   /** One that PostgreSQL has and the store has not, or null. */
   @Nullable IndexKey lackingIndex() {
-    List<IndexKey> lacking = lacking(stored.table().indexes());
+    List<IndexKey> lacking = isIndexed ? List.of() : lacking(stored.table().indexes());
+    isIndexed = lacking.isEmpty();
     return lacking.isEmpty() ? null : lacking.getFirst();
   }
 
@@ -152,6 +174,7 @@ final class TableForm {
   /** Gives whether one that was unread no longer is. */
   boolean keepUnread(Set<IndexKey> stillUnread) {
     int before = unread.size();
+    isIndexed = false;
     unread = unread.stream().filter(stillUnread::contains).collect(Collectors.toSet());
     return unread.size() < before;
   }
@@ -161,6 +184,7 @@ final class TableForm {
   }
 
   private void take(List<Index> indexes) {
+    isIndexed = false;
     List<Column> old = stored.table().columns();
     Table table =
         Translation.table(

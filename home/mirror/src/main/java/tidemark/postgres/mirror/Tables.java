@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -105,9 +106,12 @@ final class Tables {
     PASSED
   }
 
-  /** With the catalog, the survey and what is taken out, it decides what a seal's schema holds. */
+  /**
+   * With the catalog, the survey and what is taken out, it decides what a seal's schema holds. A
+   * table keeps its array of bytes for as long as they hold.
+   */
   private record Makings(
-      List<Stored> stored, List<Stored> served, List<Kept> kept, long walOffset) {}
+      List<Stored> stored, List<Stored> served, List<byte[]> kept, long walOffset) {}
 
   private record Setback(@Nullable UUID shape, String reason, long pauseNanos, long untilNanos) {}
 
@@ -141,6 +145,11 @@ final class Tables {
   private volatile ServerCatalog server;
   private volatile List<TableVerdict> verdicts;
   private volatile TakingOut takingOut;
+
+  /** Those of the verdicts' tables that can be followed, by id. */
+  private Map<Long, Followable> sources = Map.of();
+
+  private long newestFile;
   private boolean isRearranged = true;
   private Standing standing = Standing.AHEAD;
 
@@ -190,7 +199,7 @@ final class Tables {
     this.maxBytes = maxBytes;
     takingOut = new TakingOut(takeOutList, server);
     verdicts = judgements.on(server);
-    Map<Long, Followable> sources = followable();
+    onJudged();
     UnreadIndexes unread = new UnreadIndexes(link, sources.values());
     ResumePoint place = ResumePoint.decode(intake.position());
     Anchor anchor = place.anchor();
@@ -269,7 +278,7 @@ final class Tables {
 
   /** If it is ahead, no heartbeat follows it, so the tables that it changes miss the next seal. */
   void adopt(ServerCatalog newer, boolean isAhead) throws SQLException {
-    Map<Long, Followable> earlier = isAhead ? followable() : Map.of();
+    Map<Long, Followable> earlier = sources;
     redefinitions.add(server, newer);
     withheld.clear();
     if (isAhead) {
@@ -279,11 +288,11 @@ final class Tables {
 
     standing = isAhead ? Standing.BEYOND : Standing.AHEAD;
     verdicts = judgements.on(newer);
+    onJudged();
     if (!readings.isEmpty()) {
       readings.add(new LateCatalog.Judged(newer, verdicts));
     }
     isRearranged = true;
-    Map<Long, Followable> sources = followable();
     aheadOfStream.clear();
     sources.forEach(
         (oid, source) -> {
@@ -299,8 +308,9 @@ final class Tables {
               return source == null || !Objects.equals(source.shape(), each.getValue().shape);
             });
     brokenCopies.keySet().retainAll(sources.keySet());
-    byLeaf.clear();
-    for (MirroredTable table : all) {
+    List<MirroredTable> stirred = all.stream().filter(this::isStirred).toList();
+    stirred.forEach(this::stopListening);
+    for (MirroredTable table : stirred) {
       Followable source = sources.get(table.oid());
       if (source == null || !table.canBecome(source)) {
         drop(table, "its key or the type of a column has changed, or it cannot be followed");
@@ -315,6 +325,13 @@ final class Tables {
         listen(table);
       }
     }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A table that has not changed keeps its verdict.
+  private boolean isStirred(MirroredTable table) {
+    return !table.isAtRest()
+        || sources.get(table.oid()) != table.stored().source()
+        || aheadOfStream.contains(table.oid());
   }
 
   /** Takes a commit with the token of its end. */
@@ -446,7 +463,14 @@ final class Tables {
   /** Most seals concern few tables, and must not cost more where there are thousands. */
   private List<MirroredTable> concerned() {
     return isRearranged
-        ? all
+        ? all.stream()
+            .filter(
+                table ->
+                    !table.isAtRest()
+                        || changed.contains(table)
+                        || restless.contains(table)
+                        || aheadOfStream.contains(table.oid()))
+            .toList()
         : Stream.concat(restless.stream(), changed.stream().filter(not(restless::contains)))
             .toList();
   }
@@ -539,7 +563,7 @@ final class Tables {
       return;
     }
     raisedNanos = copier.nowNanos();
-    Horizon horizon = new Horizon(xid, server.newestFile());
+    Horizon horizon = new Horizon(xid, newestFile);
     for (MirroredTable table : all) {
       if (table.isConfirmed()) {
         table.setHorizon(horizon);
@@ -615,7 +639,7 @@ final class Tables {
                 .filter(table -> table.isServed() && !withheld.contains(table.oid()))
                 .map(MirroredTable::stored)
                 .toList(),
-            copied.stream().map(MirroredTable::kept).toList(),
+            copied.stream().map(MirroredTable::keptBytes).toList(),
             walOffset);
     if (now.equals(makings)) {
       return null;
@@ -623,11 +647,12 @@ final class Tables {
     makings = now;
     long startNanos = copier.nowNanos();
     Catalog current = intake.catalog();
-    int nextId =
-        copied.stream()
-            .flatMap(table -> table.table().indexes().stream())
-            .map(Index::id)
-            .reduce(current.nextId(), (next, id) -> Math.max(next, id + 1));
+    int nextId = current.nextId();
+    for (MirroredTable table : copied) {
+      for (Index index : table.table().indexes()) {
+        nextId = Math.max(nextId, index.id() + 1);
+      }
+    }
     Catalog whole =
         survey.informed(
             Translation.catalog(
@@ -646,8 +671,8 @@ final class Tables {
   }
 
   private void startCopies() {
-    Map<Long, Followable> wanted = followable();
-    wanted.keySet().removeAll(aheadOfStream);
+    Map<Long, Followable> wanted = new LinkedHashMap<>(sources);
+    aheadOfStream.forEach(wanted::remove);
     long nowNanos = copier.nowNanos();
     for (MirroredTable table : all) {
       wanted.remove(table.oid());
@@ -676,8 +701,9 @@ final class Tables {
     }
   }
 
-  private Map<Long, Followable> followable() {
-    return new LateCatalog.Judged(server, verdicts).followable();
+  private void onJudged() {
+    sources = new LateCatalog.Judged(server, verdicts).followable();
+    newestFile = server.newestFile();
   }
 
   private void add(MirroredTable table) {
@@ -688,6 +714,10 @@ final class Tables {
 
   private void listen(MirroredTable table) {
     table.stored().source().leaves().forEach(leaf -> byLeaf.put(leaf.table().oid(), table));
+  }
+
+  private void stopListening(MirroredTable table) {
+    table.stored().source().leaves().forEach(leaf -> byLeaf.remove(leaf.table().oid(), table));
   }
 
   private void countBytes() {
@@ -722,7 +752,7 @@ final class Tables {
     table.abandon();
     all.remove(table);
     restless.remove(table);
-    table.stored().source().leaves().forEach(leaf -> byLeaf.remove(leaf.table().oid(), table));
+    stopListening(table);
     changed.remove(table);
     countBytes();
     isRearranged = true;

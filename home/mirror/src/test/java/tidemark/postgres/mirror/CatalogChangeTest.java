@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import tidemark.core.ByteWriter;
@@ -46,6 +47,29 @@ class CatalogChangeTest extends MirrorTest {
     assertAffects("GRANT SELECT ON b.t TO PUBLIC", "b", "guarded");
     assertAffects("CREATE SEQUENCE c.t", "bare");
     assertAffects("DROP SCHEMA b CASCADE", "b", "guarded");
+  }
+
+  @Test
+  void aNodeThatRestartsHasEveryPatchThatItStored() throws Exception {
+    serveSmallTable();
+    for (int round = 0; round < 2; round++) {
+      for (int i = 0; i < 3; i++) {
+        app.run(
+            "CREATE VIEW v%d%d AS TABLE t".formatted(round, i),
+            "ALTER TABLE t ADD c%d%d int".formatted(round, i));
+        home.prove();
+      }
+      Catalog last = home.catalog();
+      home.stop("db-1");
+      CompletableFuture<Catalog> reopened = new CompletableFuture<>();
+      home.beforeStreamCall = _ -> reopened.complete(home.intake.catalog());
+      home.start("db-1");
+      assertEquals(last.tables(), reopened.join().tables());
+      assertEquals(
+          Definitions.of(last).relationsOf("public").keySet(),
+          Definitions.of(reopened.join()).relationsOf("public").keySet());
+      assertMirrored("SELECT * FROM t ORDER BY id");
+    }
   }
 
   private void assertAffects(String sql, String... names) throws Exception {

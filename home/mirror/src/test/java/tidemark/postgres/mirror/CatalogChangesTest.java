@@ -1,6 +1,7 @@
 package tidemark.postgres.mirror;
 
 import static java.util.stream.Collectors.toSet;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertSame;
@@ -8,6 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,15 +21,23 @@ import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.Fingerprint;
+import tidemark.postgres.catalog.Followable;
+import tidemark.postgres.catalog.Judgements;
+import tidemark.postgres.catalog.KeptEntries;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.SystemCatalog;
 import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.catalog.TableVerdict;
+import tidemark.postgres.catalog.Translation;
 import tidemark.postgres.catalog.Tripwires;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.stream.Assembler;
 import tidemark.postgres.stream.ChangeStream;
 import tidemark.postgres.stream.StreamedCommit;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.CatalogPatch;
 import tidemark.sql.catalog.Definitions;
+import tidemark.sql.catalog.Index;
 
 /** The short cuts by which changes to the catalog are noticed and read, against the long way. */
 class CatalogChangesTest extends MirrorTest {
@@ -139,6 +150,54 @@ class CatalogChangesTest extends MirrorTest {
   }
 
   @Test
+  void theSitesCatalogByEditsAndByPatchesEqualsAWholeOneAfterRandomMigrations() throws Exception {
+    stopAutovacuum();
+    RandomMigrations migrations = new RandomMigrations(connect("tidemark"), 3);
+    CatalogReader reader = CatalogReader.withoutZones(closing(Link.open(url())), TableFilter.ALL);
+    Judgements judgements = new Judgements();
+    KeptEntries kept = new KeptEntries();
+    IdentityHashMap<TableVerdict, Translation.Stored> stored = new IdentityHashMap<>();
+    Catalog edited = Catalog.EMPTY;
+    Catalog atSite = Catalog.EMPTY;
+    for (int round = 0; round < 60; round++) {
+      List<String> done = migrations.runSome();
+      ServerCatalog server = reader.read();
+      List<TableVerdict> verdicts = judgements.on(server);
+      List<Translation.Stored> tables =
+          verdicts.stream()
+              .filter(Followable.class::isInstance)
+              .map(
+                  each ->
+                      stored.computeIfAbsent(each, _ -> storedAs(stored.size(), (Followable) each)))
+              .sorted(Comparator.comparingInt(each -> each.table().primaryKey().id()))
+              .toList();
+      List<Translation.Stored> served = tables.stream().skip(round % 3).toList();
+      Catalog before = edited;
+      edited = Translation.catalog(server, verdicts, tables, served, 0, 1, kept);
+      byte[] patch = CatalogPatch.between(before, edited);
+      atSite = patch == null ? Catalog.decode(edited.encode()) : CatalogPatch.apply(atSite, patch);
+
+      ServerCatalog fresh = readWhole(TableFilter.ALL);
+      assertEquals(lastingPartsOf(fresh), lastingPartsOf(server), done::toString);
+      Catalog whole =
+          Translation.catalog(
+              fresh, TableVerdict.on(fresh), tables, served, 0, 1, new KeptEntries());
+      for (Catalog each : List.of(edited, atSite)) {
+        assertArrayEquals(whole.encode(), each.encode(), done::toString);
+        for (int id = 0; id < stored.size(); id++) {
+          assertEquals(whole.tableOfIndex(id), each.tableOfIndex(id), done::toString);
+        }
+        whole.tables().forEach(table -> assertEquals(table, each.table(table.name())));
+      }
+    }
+  }
+
+  private static Translation.Stored storedAs(int id, Followable source) {
+    List<Index> key = List.of(Translation.index(id, source.keys().getFirst(), true));
+    return new Translation.Stored(source, Translation.table(source, key, _ -> null, List.of()));
+  }
+
+  @Test
   void aReadingByPartsIsOfOneMomentWhileMigrationsRun() throws Exception {
     stopAutovacuum();
     RandomMigrations migrations = new RandomMigrations(connect("tidemark"), 2);
@@ -183,9 +242,13 @@ class CatalogChangesTest extends MirrorTest {
   }
 
   private ServerCatalog readWhole() throws SQLException {
+    return readWhole(RandomMigrations.FILTER);
+  }
+
+  private ServerCatalog readWhole(TableFilter filter) throws SQLException {
     Link link = Link.open(url());
     try {
-      return CatalogReader.read(link, RandomMigrations.FILTER);
+      return CatalogReader.read(link, filter);
     } finally {
       link.hangUp();
     }

@@ -218,7 +218,7 @@ class WrongRowsTest extends MirrorTest {
   @Test
   void tablesThatWereStoredInTheSecondFormAreCopiedAgain() {
     RowBasis basis = new RowBasis(16_400, List.of(0), List.of(), List.of());
-    byte[] stored = Kept.encode(0, List.of(new Kept(1, basis, Parts.NONE)));
+    byte[] stored = Kept.encode(0, List.of(new Kept(1, basis, Parts.NONE).encode()));
     assertEquals(1, Kept.decode(stored).size());
     byte[] older =
         new ByteWriter().varLong(0).varLong(2).raw(stored, 2, stored.length - 2).toBytes();

@@ -136,7 +136,11 @@ public final class CatalogGraph {
 
   /** Call it once all nodes are there. */
   void finish() {
-    List.copyOf(nodes.keySet()).forEach(this::addGiving);
+    nodes.entrySet().stream()
+        .filter(node -> node.getValue().has(Effect.RUNS_ARGUMENT))
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::addGiving);
     for (String name : immutables) {
       if (walk(List.of(new Name(Use.CALL, name))).has(Effect.READS_STATE)) {
         node(Use.CALL, name).effects.add(Effect.FOLDS_STATE);
@@ -149,9 +153,17 @@ public final class CatalogGraph {
     if (!anywhere.has(Effect.FOLDS_STATE)) {
       anywhere.effects.remove(Effect.RUNS_ROUTINES);
     }
-    nodes.values().forEach(code -> code.settings.forEach(this::noteSetting));
-    nodes.values().forEach(code -> code.localSettings.forEach(this::noteSetting));
-    nodes.values().forEach(code -> code.possibleSettings.forEach(this::noteSetting));
+    List<Code> setting =
+        nodes.values().stream()
+            .filter(
+                code ->
+                    !code.settings.isEmpty()
+                        || !code.localSettings.isEmpty()
+                        || !code.possibleSettings.isEmpty())
+            .toList();
+    setting.forEach(code -> code.settings.forEach(this::noteSetting));
+    setting.forEach(code -> code.localSettings.forEach(this::noteSetting));
+    setting.forEach(code -> code.possibleSettings.forEach(this::noteSetting));
   }
 
   private void noteFurtherDeferring(String relation, Code trigger) {
@@ -167,13 +179,11 @@ public final class CatalogGraph {
   /** Any other call of such a routine may give it any command. */
   private void addGiving(Name name) {
     Code called = node(name.use(), name.name());
-    if (called.has(Effect.RUNS_ARGUMENT)) {
-      if (!immutables.contains(name.name())) {
-        runners.add(name.name());
-        node(Use.GIVE, name.name()).add(called);
-      }
-      called.addUnreadable();
+    if (!immutables.contains(name.name())) {
+      runners.add(name.name());
+      node(Use.GIVE, name.name()).add(called);
     }
+    called.addUnreadable();
   }
 
   /** The routines that some code calls, and that run their argument. */

@@ -5,15 +5,13 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -66,20 +64,6 @@ public final class CatalogReader {
   private static final String REPUBLISHED =
       "(SELECT current_setting('tidemark.republished')::oid[])::oid[]";
 
-  /**
-   * What the last reading found, by relation.
-   *
-   * @param objects the hash of what is neither a relation nor a role
-   * @param versions each differs too as its relation comes to be described, or ceases to be
-   */
-  private record Known(
-      String objects,
-      Map<Long, Long> versions,
-      Map<Long, List<Attribute>> columns,
-      Map<Long, Relation> tables,
-      Map<Long, View> views,
-      Map<Long, Published> published) {}
-
   final Link link;
   final RoleTraces roleTraces = new RoleTraces();
   final TableTraces tableTraces = new TableTraces();
@@ -105,7 +89,21 @@ public final class CatalogReader {
   private final Set<Long> unprinted = new HashSet<>();
 
   private long retryNanos;
-  private Known known = new Known("", Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
+  // What the last reading found, by relation.
+  private final RelationLists lists = new RelationLists();
+  private final UsedByColumns used = new UsedByColumns();
+  private final Map<Long, Relation> tables = new TreeMap<>();
+  private final Map<Long, View> views = new TreeMap<>();
+  private Map<Long, Published> published = Map.of();
+
+  /** Each differs too as its relation comes to be described, or ceases to be. */
+  private final Map<Long, Long> versions = new HashMap<>();
+
+  /** The topmost tables that the filter has kept out. */
+  private Set<Long> leftOut = Set.of();
+
+  /** The hash of what is neither a relation nor a role. */
+  private String objects = "";
 
   public CatalogReader(Link link, Supplier<TableFilter> filter, @Nullable Definitions sealed) {
     this.sealed = sealed;
@@ -177,9 +175,9 @@ public final class CatalogReader {
   }
 
   private boolean hasTexts(long oid) {
-    Relation table = known.tables.get(oid);
+    Relation table = tables.get(oid);
     return table == null
-        ? known.views.containsKey(oid)
+        ? views.containsKey(oid)
         : table.isIncluded()
             && (!table.policies().isEmpty()
                 || !table.columns().stream().allMatch(Attribute::isStreamed));
@@ -215,13 +213,56 @@ public final class CatalogReader {
     code.ask(batch, RoutineReader.VERSION);
     batch.run(link);
 
+    Set<Long> stirred = relations.takeChanged();
+    stirred.forEach(oid -> lists.update(oid, relations.versions().get(oid)));
+    Set<Long> due = new TreeSet<>(stirred);
+    boolean wasAnyLeftOut = !leftOut.isEmpty();
+    applyFilter();
+    if (wasAnyLeftOut || !leftOut.isEmpty()) {
+      // A table that is attached, or a new filter, decides of relations that have not changed.
+      due.addAll(versions.keySet());
+    }
+    Set<Long> changed = new TreeSet<>();
+    Set<Long> described = new TreeSet<>();
+    for (long oid : due) {
+      RelationVersion relation = relations.versions().get(oid);
+      if (relation == null || !isDescribable(relation)) {
+        forget(oid);
+        continue;
+      }
+      boolean isDescribed = leftOut.isEmpty() || !leftOut.contains(rootOf(relation).oid());
+      Long version = isDescribed ? relation.definition() : ~relation.definition();
+      if (!version.equals(versions.get(oid))) {
+        forget(oid);
+        versions.put(oid, version);
+        changed.add(oid);
+        if (isDescribed) {
+          described.add(oid);
+        }
+      }
+    }
+    return readChanged(stirred, changed, described, tracesBefore);
+  }
+
+  private static boolean isDescribable(RelationVersion relation) {
+    return relation.isUsers() && relation.isAmong(DESCRIBABLE);
+  }
+
+  private void forget(long oid) {
+    versions.remove(oid);
+    used.remove(oid);
+    tables.remove(oid);
+    views.remove(oid);
+  }
+
+  private void applyFilter() {
+    leftOut = new HashSet<>();
     List<RelationVersion> listed =
-        relations.versions().values().stream()
-            .filter(relation -> relation.isUsers() && relation.isAmong(DESCRIBABLE))
-            .toList();
+        filter.admitsAll()
+            ? List.of()
+            : relations.versions().values().stream().filter(CatalogReader::isDescribable).toList();
     Map<Name, Name> partitions = new HashMap<>();
     List<Name> whole = new ArrayList<>();
-    Set<Long> leftOut = new HashSet<>();
     for (RelationVersion relation : listed) {
       if (!relation.isPartition()) {
         whole.add(relation.name());
@@ -236,19 +277,8 @@ public final class CatalogReader {
         }
       }
     }
-    Set<Long> described = new HashSet<>();
-    Map<Long, Long> versions = new HashMap<>();
-    for (RelationVersion relation : listed) {
-      boolean isDescribed = leftOut.isEmpty() || !leftOut.contains(rootOf(relation).oid());
-      versions.put(relation.oid(), isDescribed ? relation.definition() : ~relation.definition());
-      if (isDescribed) {
-        described.add(relation.oid());
-      }
-    }
-    ServerCatalog catalog = readChanged(versions, described, tracesBefore);
-    catalog.unstreamed().forEach(relation -> whole.add(relation.name()));
+    lists.unstreamed().forEach(relation -> whole.add(relation.name()));
     misfits = filter.misfits(whole, partitions);
-    return catalog;
   }
 
   /** What the last reading found wrong with the filter. Any thread may ask. */
@@ -269,29 +299,19 @@ public final class CatalogReader {
   }
 
   /**
-   * @param described the relations whose columns and indexes are wanted
+   * @param stirred the relations that have come, gone or changed in any way
+   * @param changed those that have to be read
+   * @param described those of them whose columns and indexes are wanted
    */
   private ServerCatalog readChanged(
-      Map<Long, Long> versions, Set<Long> described, List<String> tracesBefore)
+      Set<Long> stirred, Set<Long> changed, Set<Long> described, List<String> tracesBefore)
       throws SQLException {
-    Set<Long> changed = new TreeSet<>(versions.keySet());
-    changed.removeIf(oid -> Objects.equals(versions.get(oid), known.versions.get(oid)));
-    Predicate<Long> isOutdated = oid -> changed.contains(oid) || !versions.containsKey(oid);
-    Map<Long, List<Attribute>> columns = new HashMap<>(known.columns);
-    columns.keySet().removeIf(isOutdated);
-    Map<Long, Relation> tables = new TreeMap<>(known.tables);
-    tables.keySet().removeIf(isOutdated);
-
-    Map<Long, View> views = new TreeMap<>(known.views);
-    views.keySet().removeIf(isOutdated);
-
     // Publications may have changed names, and any text may name what is no relation of the users'.
-    Set<Long> stirred = relations.takeChanged();
     boolean isAllDue =
-        !rest.ofObjects().equals(known.objects)
+        !rest.ofObjects().equals(objects)
             || stirred.stream().anyMatch(oid -> oid < RelationVersion.FIRST_USER_ID);
     Set<Long> republished = isAllDue ? versions.keySet() : stirred;
-    Map<Long, Published> published = new HashMap<>(isAllDue ? Map.of() : known.published);
+    published = new HashMap<>(isAllDue ? Map.of() : published);
     stirred.forEach(published::remove);
     unprinted.addAll(stirred);
     unprinted.addAll(isAllDue ? versions.keySet() : changed);
@@ -304,13 +324,14 @@ public final class CatalogReader {
           set_config('tidemark.republished', ?, true) IS NULL
         """,
         arrayOf(changed.stream()),
-        arrayOf(changed.stream().filter(described::contains)),
+        arrayOf(described.stream()),
         arrayOf(republished.stream()));
     // A plan is kept, and may date from when the catalog was small.
     batch.execute("SET LOCAL enable_seqscan = off");
     CollationReader collations =
-        new CollationReader(batch, usedIn("attcollation"), usedIn(columns, Attribute::collation));
-    Map<Long, DataType> types = types(batch, usedIn(columns, Attribute::type));
+        new CollationReader(batch, usedIn("attcollation"), used.collations());
+    Map<Long, DataType> types = types(batch, used.types());
+    Map<Long, List<Attribute>> columns = new HashMap<>();
     readColumns(batch, columns);
     Map<Long, Relation> changedTables = tables(batch, described, columns);
     readViews(batch, columns, views);
@@ -331,28 +352,16 @@ public final class CatalogReader {
 
     libraryChecks.join();
     tables.putAll(changedTables);
-    known = new Known(rest.ofObjects(), versions, columns, tables, views, published);
+    columns.forEach(used::add);
+    objects = rest.ofObjects();
     code.onRead();
-    List<Name> names = new ArrayList<>();
-    List<Name> indexes = new ArrayList<>();
-    List<Unstreamed> unstreamed = new ArrayList<>();
-    long ground = 0;
-    for (RelationVersion relation : relations.versions().values()) {
-      if (relation.isUsers()) {
-        (relation.isAmong("iI") ? indexes : names).add(relation.name());
-        if (relation.isAmong("mf") && !relation.isPartition()) {
-          unstreamed.add(unstreamed(relation));
-        }
-        ground += relation.isAmong("vc") ? relation.definition() : relation.rules();
-      }
-    }
     return new ServerCatalog(
         database.get(),
         schemas,
-        names,
-        indexes,
-        tables,
-        unstreamed,
+        lists.names(),
+        lists.indexes(),
+        new LinkedHashMap<>(tables),
+        lists.unstreamed().stream().map(this::unstreamed).toList(),
         List.copyOf(views.values()),
         types,
         routines.typeNames(),
@@ -374,15 +383,9 @@ public final class CatalogReader {
                 roleTraces.mightyChanges(),
                 rest.ofObjects(),
                 RoutineReader.withoutTables(code.version()),
-                ground),
+                lists.ground()),
         relations.snapshot(),
         StoredQueries.NONE);
-  }
-
-  private static String usedIn(Map<Long, List<Attribute>> columns, Function<Attribute, Long> id) {
-    Set<Long> ids = new TreeSet<>();
-    columns.values().forEach(some -> some.forEach(column -> ids.add(id.apply(column))));
-    return arrayOf(ids.stream());
   }
 
   /** A query for the ids in its one parameter, and those that the changed relations have. */

@@ -29,17 +29,34 @@ final class DefinitionsBuilder {
   private static final ColumnSource DROPPED = ColumnSource.computed(ServerType.of(SqlType.TEXT));
 
   private final ServerCatalog server;
-  private final Map<String, Map<String, Entry>> entries = new HashMap<>();
+  private final KeptEntries kept;
+  private final Map<Name, Entry> described;
 
-  private DefinitionsBuilder(ServerCatalog server) {
+  // By schema.
+  private final Map<String, Set<String>> routineNames;
+  private final Map<String, Set<String>> typeNames;
+
+  private DefinitionsBuilder(ServerCatalog server, KeptEntries kept) {
     this.server = server;
+    this.kept = kept;
+    described = HashMap.newHashMap(server.tables().size() + server.views().size());
+    routineNames = bySchema(server.routines());
+    typeNames = bySchema(server.typeNames());
+  }
+
+  private static Map<String, Set<String>> bySchema(List<Name> names) {
+    return names.stream()
+        .collect(
+            Collectors.groupingBy(
+                Name::schema, Collectors.mapping(Name::name, Collectors.toSet())));
   }
 
   static Definitions build(
       ServerCatalog server, List<TableVerdict> verdicts, List<Stored> served, KeptEntries kept) {
     kept.turnTo(server);
-    DefinitionsBuilder builder = new DefinitionsBuilder(server);
-    builder.addRelations(verdicts, served, kept);
+    DefinitionsBuilder builder = new DefinitionsBuilder(server, kept);
+    builder.addRelations(verdicts, served);
+    kept.schemas.turnTo(server, builder.described);
     return new Definitions(
         server.database().serverVersion(),
         server.roles().values().stream()
@@ -74,9 +91,7 @@ final class DefinitionsBuilder {
     return printed == null ? function : function.withQuery(FunctionBodies.ofPrinted(printed));
   }
 
-  private void addRelations(List<TableVerdict> verdicts, List<Stored> served, KeptEntries kept) {
-    server.relations().forEach(name -> put(name, PassedThrough.OTHER));
-    server.indexes().forEach(name -> put(name, PassedThrough.INDEX));
+  private void addRelations(List<TableVerdict> verdicts, List<Stored> served) {
     Set<Long> servedIds =
         served.stream().map(stored -> stored.source().table().oid()).collect(Collectors.toSet());
     for (TableVerdict verdict : verdicts) {
@@ -116,7 +131,7 @@ final class DefinitionsBuilder {
   }
 
   private void put(Name name, Entry entry) {
-    entries.computeIfAbsent(name.schema(), _ -> new HashMap<>()).put(name.name(), entry);
+    described.put(name, entry);
   }
 
   private Entry table(Relation table, List<Integer> key) {
@@ -164,12 +179,17 @@ final class DefinitionsBuilder {
     if (sql == null || owner == null) {
       return PassedThrough.LOCKED_VIEW;
     }
-    return new Definitions.View(
-        sql.strip().replaceFirst(";$", ""),
-        view.readers(),
-        view.runsAsInvoker() ? "" : owner.name(),
-        view.columns().stream().map(Attribute::name).toList(),
-        sources(view.oid(), view.columns()));
+    return kept.of(
+        view,
+        sql,
+        owner.name(),
+        () ->
+            new Definitions.View(
+                sql.strip().replaceFirst(";$", ""),
+                view.readers(),
+                view.runsAsInvoker() ? "" : owner.name(),
+                view.columns().stream().map(Attribute::name).toList(),
+                sources(view.oid(), view.columns())));
   }
 
   private List<ColumnSource> sources(long relation, List<Attribute> columns) {
@@ -180,9 +200,9 @@ final class DefinitionsBuilder {
     Predicate<Name> isHere = name -> name.schema().equals(schema.name());
     return new Definitions.Schema(
         schema.users(),
-        entries.getOrDefault(schema.name(), Map.of()),
-        server.routines().stream().filter(isHere).map(Name::name).collect(Collectors.toSet()),
-        server.typeNames().stream().filter(isHere).map(Name::name).collect(Collectors.toSet()),
+        kept.schemas.of(schema.name()),
+        routineNames.getOrDefault(schema.name(), Set.of()),
+        typeNames.getOrDefault(schema.name(), Set.of()),
         server.types().values().stream()
             .filter(
                 type ->

@@ -5,9 +5,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.postgres.catalog.ServerCatalog.Publication;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
+import tidemark.sql.catalog.PersistentMap;
 
 /**
  * Judges one reading of the catalog after another, and gives the very same verdict on a table for
@@ -22,12 +24,16 @@ public final class Judgements {
     ServerCatalog earlier = last != null && haveSameGround(last, server) ? last : null;
     Judge judge = new Judge(server, /* isSetUp= */ false);
     List<TableVerdict> all = new ArrayList<>();
-    Map<Long, TableVerdict> byTable = new HashMap<>();
+    Map<Long, TableVerdict> byTable = HashMap.newHashMap(server.tables().size());
+    Set<Long> changedSchemas =
+        earlier == null
+            ? Set.of()
+            : PersistentMap.differingKeys(earlier.schemas(), server.schemas());
     for (Relation table : server.tables().values()) {
       if (table.parent() == 0) {
         TableVerdict known = verdicts.get(table.oid());
         all.add(
-            known != null && earlier != null && isUnchanged(table, earlier, server)
+            known != null && earlier != null && isUnchanged(table, earlier, server, changedSchemas)
                 ? known
                 : judge.judge(table));
         byTable.put(table.oid(), all.getLast());
@@ -53,12 +59,15 @@ public final class Judgements {
         && one.labelled().equals(other.labelled());
   }
 
-  private static boolean isUnchanged(Relation table, ServerCatalog earlier, ServerCatalog now) {
+  private static boolean isUnchanged(
+      Relation table, ServerCatalog earlier, ServerCatalog now, Set<Long> changedSchemas) {
     return table.equals(earlier.tables().get(table.oid()))
-        && Objects.equals(earlier.schemas().get(table.schema()), now.schemas().get(table.schema()))
+        && !changedSchemas.contains(table.schema())
         && Objects.equals(earlier.published(table.oid()), now.published(table.oid()))
-        && table.partitions().stream()
-            .map(partition -> now.tables().get(partition.oid()))
-            .allMatch(child -> child != null && isUnchanged(child, earlier, now));
+        && (table.partitions().isEmpty()
+            || table.partitions().stream()
+                .map(partition -> now.tables().get(partition.oid()))
+                .allMatch(
+                    child -> child != null && isUnchanged(child, earlier, now, changedSchemas)));
   }
 }

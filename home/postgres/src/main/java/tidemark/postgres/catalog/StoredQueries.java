@@ -1,6 +1,7 @@
 package tidemark.postgres.catalog;
 
 import java.sql.SQLException;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -111,7 +112,9 @@ public record StoredQueries(
         .filter(oid -> !due.contains(oid) && views.containsKey(oid))
         .forEach(oid -> keptViews.put(oid, views.get(oid)));
     Map<Long, String> keptPolicies = new HashMap<>();
-    for (ServerCatalog.Relation table : catalog.tables().values()) {
+    Collection<ServerCatalog.Relation> tables =
+        policies.isEmpty() ? List.of() : catalog.tables().values();
+    for (ServerCatalog.Relation table : tables) {
       for (ServerCatalog.Policy policy : table.policies()) {
         if (!due.contains(table.oid()) && policies.containsKey(policy.oid())) {
           keptPolicies.put(policy.oid(), policies.get(policy.oid()));

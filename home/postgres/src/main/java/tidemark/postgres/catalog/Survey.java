@@ -42,6 +42,9 @@ public final class Survey {
   /** The catalog that was last informed. */
   private volatile Catalog published = Catalog.EMPTY;
 
+  /** What that was made from; none once its statistics may no longer do. */
+  private Definitions settled = Definitions.NONE;
+
   private volatile boolean isReading;
   private long readNanos;
   private long glancedNanos;
@@ -79,7 +82,9 @@ public final class Survey {
       isReading = true;
       url.machine().start("postgres-survey", () -> read(server, glances));
     }
-    return hasNews.get() && hasNews.getAndSet(false);
+    boolean mayDiffer = hasNews.get() && hasNews.getAndSet(false);
+    settled = mayDiffer ? Definitions.NONE : settled;
+    return mayDiffer;
   }
 
   private void read(ServerCatalog server, boolean glances) {
@@ -109,10 +114,12 @@ public final class Survey {
   /** A new catalog with the latest figures, or with those of the current one if they will do. */
   public Catalog informed(Catalog newer, Catalog current) {
 
-    published =
+    Definitions plain = Definitions.of(newer);
+    Definitions informed =
         Surveyed.with(
-            newer,
-            current,
+            plain,
+            Definitions.of(settled.equals(Definitions.NONE) ? current : published),
+            settled,
             (table, earlier) -> {
               TableStatistics fresh = fresh(table);
               TableStatistics kept = earlier == null ? null : earlier.statistics();
@@ -120,7 +127,9 @@ public final class Survey {
                   ? kept
                   : fresh != null ? fresh : TableStatistics.SMALL;
             },
-            ServerZones::latest);
+            ServerZones.latest(plain));
+    settled = plain;
+    published = newer.with(informed);
     return published;
   }
 

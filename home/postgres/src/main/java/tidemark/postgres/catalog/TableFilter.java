@@ -88,6 +88,10 @@ public final class TableFilter {
         /* isRefused= */ true);
   }
 
+  boolean admitsAll() {
+    return included.isEmpty() && excluded.isEmpty();
+  }
+
   boolean admits(Name table) {
     return (included.isEmpty() || included.match(table.schema(), table.name()))
         && !excluded.match(table.schema(), table.name());

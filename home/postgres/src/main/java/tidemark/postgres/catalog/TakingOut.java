@@ -14,7 +14,6 @@ import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Definitions.Entry;
 import tidemark.sql.catalog.Definitions.PassedThrough;
 import tidemark.sql.catalog.Definitions.Schema;
-import tidemark.sql.catalog.Origin;
 import tidemark.sql.catalog.TakenOut;
 
 /**
@@ -74,8 +73,7 @@ public final class TakingOut {
     if (takenOut.equals(TakenOut.NOTHING)) {
       return catalog;
     }
-    Origin origin = Objects.requireNonNull(catalog.origin());
-    Definitions old = origin.definitions();
+    Definitions old = Definitions.of(catalog);
     Map<String, Schema> schemas = new HashMap<>(old.schemas());
     schemas.replaceAll(
         (schemaName, schema) -> {
@@ -84,10 +82,7 @@ public final class TakingOut {
               .forEach(name -> relations.put(name, new PassedThrough(TakenOut.REASON)));
           return schema.with(relations);
         });
-    return Catalog.mirroring(
-        new Origin(origin.database(), origin.walOffset(), old.with(old.roles(), schemas, takenOut)),
-        catalog.nextId(),
-        catalog.tables());
+    return catalog.with(old.with(old.roles(), schemas, takenOut));
   }
 
   /** Whether a pattern names any table or view. */

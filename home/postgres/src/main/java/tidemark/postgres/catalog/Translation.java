@@ -14,6 +14,7 @@ import tidemark.sql.catalog.Column;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Origin;
+import tidemark.sql.catalog.PersistentMap;
 import tidemark.sql.catalog.Table;
 
 /** Makes the catalog that sites get. */
@@ -37,7 +38,7 @@ public final class Translation {
       long walOffset,
       int nextId,
       KeptEntries kept) {
-    return Catalog.mirroring(
+    return kept.next(
         new Origin(
             server.database().name(),
             walOffset,
@@ -76,6 +77,36 @@ public final class Translation {
         }
       }
     }
+    return ids;
+  }
+
+  /**
+   * Those of them to which a name leads in only one of two catalogs, for a table that both have.
+   */
+  public static Set<Integer> servedInOnlyOne(Catalog one, Catalog other) {
+    Set<Integer> ids = servedByChangedNames(one, other);
+    for (int id : servedByChangedNames(other, one)) {
+      if (!ids.add(id)) {
+        ids.remove(id);
+      }
+    }
+    return ids;
+  }
+
+  private static Set<Integer> servedByChangedNames(Catalog catalog, Catalog other) {
+    Set<Integer> ids = new HashSet<>();
+    Definitions.of(catalog)
+        .schemas()
+        .forEach(
+            (name, schema) -> {
+              for (String relation :
+                  PersistentMap.differingKeys(
+                      schema.relations(), Definitions.of(other).relationsOf(name))) {
+                if (schema.relations().get(relation) instanceof Definitions.Mirrored table) {
+                  ids.add(catalog.requireTable(table.name()).primaryKey().id());
+                }
+              }
+            });
     return ids;
   }
 

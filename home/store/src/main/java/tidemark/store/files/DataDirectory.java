@@ -47,8 +47,11 @@ public record DataDirectory(Path root) {
   /** To be raised when anything is stored that the last release would misread. */
   static final String FORMAT = "tidemark database 3";
 
-  /** Only a mirror has references in its indexes, and a log that is not Raft's. */
-  private static final String MIRROR_FORMAT = "tidemark database 5";
+  /**
+   * Only a mirror has references in its indexes, patches to its catalog, and a log that is not
+   * Raft's.
+   */
+  private static final String MIRROR_FORMAT = "tidemark database 6";
 
   /** Their tables need no conversion. */
   private static final List<String> READABLE_FORMATS =
@@ -57,6 +60,7 @@ public record DataDirectory(Path root) {
           "tidemark database 2",
           FORMAT,
           "tidemark database 4",
+          "tidemark database 5",
           MIRROR_FORMAT);
 
   /** Makes the directory, or checks that this program can read it. */

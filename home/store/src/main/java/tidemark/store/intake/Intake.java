@@ -75,6 +75,7 @@ public final class Intake {
   private static final int INDEXED_BYTES_PER_BATCH = 512 << 10;
   private static final int STAGED_CHUNKS_PER_BATCH = 4;
   private static final long CLOCK_PERIOD_MICROS = 200_000;
+  private static final int MAX_STORED_PATCHES = 256;
   private static final byte[] NONE = {};
 
   private record Sent(List<Delta> deltas, int bytes, long nanos, LongConsumer onApplied) {}
@@ -92,6 +93,10 @@ public final class Intake {
 
   /** That of the last {@link Clock}. It belongs to the thread that seals. */
   private long loggedMicros;
+
+  // What may yet be stored on top of the last whole catalog. They belong to that thread too.
+  private int patchRoomBytes;
+  private int patchesLeft;
 
   private final Allowance editBudget = new Allowance(Outline.EDIT_BURST_SECONDS);
 
@@ -449,10 +454,11 @@ public final class Intake {
       runIds.add(stage(rest, MAX_IN_FLIGHT, STAGED_CHUNKS_PER_BATCH));
     }
     byte[] inline = rest == null ? writes.inline() : NONE;
-    byte[] encodedCatalog = schema == null ? NONE : after.encode();
+    byte[] encodedCatalog = NONE;
     ByteWriter records = new ByteWriter();
     if (schema != null) {
       byte[] patch = newHistory == null ? CatalogPatch.between(before, after) : null;
+      encodedCatalog = storedForm(after, patch);
       Frame.append(
           records,
           patch == null
@@ -479,7 +485,7 @@ public final class Intake {
               environment.wallMicros().getAsLong(),
               takeUnwanted(seal.keptIndexes()),
               seal.position(),
-              schema == null ? NONE : schema.sources(),
+              schema == null || Arrays.equals(schema.sources(), sources) ? NONE : schema.sources(),
               newHistory);
       send(
           new Batch(
@@ -504,6 +510,21 @@ public final class Intake {
       position = seal.position();
       sources = schema == null ? sources : schema.sources();
     }
+  }
+
+  /**
+   * A catalog is stored whole again once its patches would take about as long to read as it does.
+   */
+  private byte[] storedForm(Catalog next, byte @Nullable [] patch) {
+    if (patch != null && patch.length <= patchRoomBytes && patchesLeft > 0) {
+      patchRoomBytes -= patch.length;
+      patchesLeft--;
+      return Batch.patchedCatalog();
+    }
+    byte[] whole = next.encode();
+    patchRoomBytes = whole.length;
+    patchesLeft = MAX_STORED_PATCHES;
+    return whole;
   }
 
   private long stage(SortedChunks run, int maxInFlight, int chunksPerBatch)

@@ -224,13 +224,18 @@ public final class Applier {
 
   private void changeCatalog(Storage.Edits edits, Batch batch) {
     // With thousands of tables, the sites' patch is far quicker to apply than the whole to decode.
+    SchemaChange change =
+        batch.mirrored() != null && batch.frame().records().getFirst() instanceof SchemaChange first
+            ? first
+            : null;
     Catalog catalog =
-        batch.mirrored() != null
-                && batch.frame().records().getFirst() instanceof SchemaChange change
-            ? change.applyTo(plans.catalog())
-            : Catalog.decode(batch.catalog());
+        change == null ? Catalog.decode(batch.catalog()) : change.applyTo(plans.catalog());
     plans.catalog().indexesMissingFrom(catalog).forEach(indexId -> empty(edits, indexId));
-    Meta.putCatalog(edits, batch.catalog());
+    if (change != null && batch.isCatalogPatched()) {
+      Meta.putPatch(edits, plans.catalog().version(), change);
+    } else {
+      Meta.putCatalog(edits, batch.catalog());
+    }
     plans.retire();
     plans = new Plans(catalog);
   }

@@ -89,7 +89,7 @@ public sealed interface LogEntry {
    * frame starts where the last one ended.
    *
    * @param commits how many it holds
-   * @param catalog the new catalog, or no bytes
+   * @param catalog the new catalog, or {@link #patchedCatalog}, or no bytes
    * @param committedRuns oldest first; all lie beneath {@code writes}
    * @param writes a {@code Chunk}
    * @param outcomes as {@link Outcomes#append} writes them
@@ -110,6 +110,15 @@ public sealed interface LogEntry {
       byte[] outcomes,
       @Nullable Mirrored mirrored)
       implements LogEntry {
+    /** Stands for a catalog that is known only by the patch with which the frame begins. */
+    public static byte[] patchedCatalog() {
+      return new byte[1];
+    }
+
+    boolean isCatalogPatched() {
+      return catalog.length == 1;
+    }
+
     /** When it was made. */
     public long micros() {
       return mirrored == null ? frame.closedTs() : mirrored.micros;

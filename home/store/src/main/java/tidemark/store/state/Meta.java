@@ -1,9 +1,11 @@
 package tidemark.store.state;
 
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.log.SchemaChange;
 import tidemark.origin.History;
 import tidemark.origin.LogMark;
 import tidemark.sql.catalog.Catalog;
@@ -18,6 +20,10 @@ public final class Meta {
   private static final byte[] HISTORY = {'h'};
   private static final byte[] MARK = {'m'};
   private static final byte[] CATALOG = {'c'};
+
+  /** Followed by the version of the catalog to which the patch applies. */
+  private static final byte PATCH = 'C';
+
   private static final byte[] RESTORED_ABOVE = {'r'};
   private static final byte[] UPSTREAM_POSITION = {'u'};
   private static final byte[] UPSTREAM_SOURCES = {'t'};
@@ -57,11 +63,28 @@ public final class Meta {
 
   static Catalog catalog(Storage.Snapshot stored) {
     byte[] bytes = stored.get(Space.META, CATALOG);
-    return bytes == null ? Catalog.EMPTY : Catalog.decode(bytes);
+    Catalog catalog = bytes == null ? Catalog.EMPTY : Catalog.decode(bytes);
+    for (byte[] patch; (patch = stored.get(Space.META, patchKey(catalog.version()))) != null; ) {
+      ByteReader in = new ByteReader(patch);
+      catalog = new SchemaChange(in.varLong(), in.bytes(), true, List.of()).applyTo(catalog);
+    }
+    return catalog;
   }
 
   static void putCatalog(Storage.Edits edits, byte[] catalog) {
     edits.put(Space.META, CATALOG, catalog);
+    edits.deleteRange(Space.META, new byte[] {PATCH}, new byte[] {PATCH + 1});
+  }
+
+  static void putPatch(Storage.Edits edits, long version, SchemaChange patch) {
+    edits.put(
+        Space.META,
+        patchKey(version),
+        new ByteWriter().varLong(patch.commitTs()).bytes(patch.catalog()).toBytes());
+  }
+
+  private static byte[] patchKey(long version) {
+    return new ByteWriter(16).int8(PATCH).int64(version).toBytes();
   }
 
   /** The timestamp above which the last restore asked its history to start; 0 if there was none. */
