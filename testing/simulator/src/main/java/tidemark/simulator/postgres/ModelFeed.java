@@ -67,6 +67,17 @@ public final class ModelFeed implements Feed {
     return connection.ask(() -> reader.read(connection.server));
   }
 
+  /** It answers as a follower would that had always just read the catalog in advance. */
+  @Override
+  public boolean hasStoodSince(ServerCatalog reading, long position) {
+    Server server = postgres.primary();
+    return reading.fingerprint().hash().equals(Catalogs.fingerprint(server))
+        && server.wal.stream()
+            .noneMatch(
+                commit ->
+                    commit.start >= position && commit.contents.catalogVersion() == commit.xid);
+  }
+
   private Catalogs readerOn(Link link) {
     if (!link.equals(catalogLink)) {
       catalogs = new Catalogs();
