@@ -172,9 +172,10 @@ final class ServerSource implements Feed.Stream {
 
   @Override
   public ServerCatalog readChangedCatalog() throws SQLException {
-    keeper.nudge();
     long beganNanos = System.nanoTime();
     ServerCatalog server = catalog.read();
+    // Any sooner, and the keeper's own change would call for another reading before the next seal.
+    keeper.nudge();
     if (server.publication() != null && server.publication().isBroad()) {
       throw new SQLException("the publication has been widened");
     }

@@ -581,15 +581,16 @@ public final class CatalogReader {
           (%s)
           UNION SELECT unnest(ARRAY[typbasetype, typelem, rngsubtype,
             (SELECT rngtypid FROM pg_range WHERE rngmultitypid = oid)])
-          FROM used JOIN pg_type USING (oid) LEFT JOIN pg_range ON rngtypid = oid)
+          FROM (SELECT t.* FROM used, LATERAL (SELECT * FROM pg_type WHERE oid = used.oid OFFSET 0) t) t
+          LEFT JOIN pg_range ON rngtypid = oid)
         SELECT t.oid, nspname, typname, typtype, typbasetype,
           CASE WHEN typlen = -1 THEN coalesce(rngsubtype,
             (SELECT rngtypid FROM pg_range WHERE rngmultitypid = t.oid), typelem) END,
           ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
           ARRAY(SELECT xmin::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
           typlen, typtypmod, coalesce(%s, ''), typsend <> 0
-        FROM used JOIN pg_type t USING (oid) JOIN pg_namespace n ON n.oid = typnamespace
-        LEFT JOIN pg_range ON rngtypid = t.oid
+        FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
+        LEFT JOIN pg_range ON rngtypid = t.oid WHERE t.oid = ANY (ARRAY(TABLE used))
         """
             .formatted(usedIn("atttypid"), TypeForms.CODE),
         row ->
