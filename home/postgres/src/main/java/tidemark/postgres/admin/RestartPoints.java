@@ -17,7 +17,9 @@ final class RestartPoints {
   /** About a quarter of a second's decoding. */
   private static final long FAR_BYTES = 12 << 20;
 
-  private static final long PERIOD_NANOS = 2 * Scheduler.SECONDS;
+  /** Under the period of the calls, so that a server which is busy enough gets one at each. */
+  private static final long PERIOD_NANOS = 900 * Scheduler.MILLIS;
+
   private static final long AFTER_FAILURE_NANOS = 60 * Scheduler.SECONDS;
 
   private static final String LOOK =
