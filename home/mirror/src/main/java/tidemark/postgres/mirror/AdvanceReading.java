@@ -84,7 +84,7 @@ final class AdvanceReading {
       var _ =
           Translation.catalog(
               server, new Judgements().on(server), List.of(), List.of(), 0, 1, new KeptEntries());
-      dueNanos = System.nanoTime();
+      dueNanos = nowNanos();
       return new Ready(
           link, reader, server.fingerprint(), Following.serverPosition(link), /* isFit= */ false);
     } catch (SQLException | RuntimeException e) {
@@ -95,17 +95,21 @@ final class AdvanceReading {
 
   private Ready renewed(Ready last) throws SQLException {
     var _ = Slot.of(last.link).state();
-    long startNanos = System.nanoTime();
+    long startNanos = nowNanos();
     if (startNanos - dueNanos < 0) {
       return last;
     }
     boolean isFit = Requirements.toFollow(last.link).isEmpty();
     Fingerprint found = last.reader.read().fingerprint();
-    long restNanos = REST_PER_READING * (System.nanoTime() - startNanos);
-    dueNanos = System.nanoTime() + Math.clamp(restNanos, LEAST_REST_NANOS, MOST_REST_NANOS);
+    long restNanos = REST_PER_READING * (nowNanos() - startNanos);
+    dueNanos = nowNanos() + Math.clamp(restNanos, LEAST_REST_NANOS, MOST_REST_NANOS);
     long position =
         found.equals(last.fingerprint) ? last.position : Following.serverPosition(last.link);
     return new Ready(last.link, last.reader, found, position, isFit);
+  }
+
+  private long nowNanos() {
+    return settings.url().machine().nowNanos();
   }
 
   boolean isReady() {
