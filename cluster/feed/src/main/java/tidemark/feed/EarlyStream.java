@@ -17,7 +17,7 @@ import tidemark.origin.History;
 /**
  * Sends {@link EarlyFrame}s to the relays of the sites that have lately been told a timestamp which
  * their log lacked. They have to leave together with the replies that they explain, so none waits
- * for a timer unless another has just gone. Any that cannot be sent is dropped, and its readers
+ * for a timer unless several have just gone. Any that cannot be sent is dropped, and its readers
  * wait for the seal.
  */
 final class EarlyStream implements EarlyFrame.Outlet {
@@ -25,6 +25,9 @@ final class EarlyStream implements EarlyFrame.Outlet {
 
   /** Each message wakes every cache of a site. */
   private static final long LEAST_INTERVAL_NANOS = 200_000;
+
+  /** Commits come in bursts, and a site that is well below the pace should wait for no timer. */
+  private static final int SAVED_INTERVALS = 4;
 
   private static final int MAX_UNSENT_BYTES = 64 << 10;
 
@@ -36,7 +39,9 @@ final class EarlyStream implements EarlyFrame.Outlet {
   private final LongAdder sentBytes;
   private final Map<String, Long> wantedUntilNanos = new HashMap<>();
   private volatile long anyWantedUntilNanos;
-  private long sentNanos;
+
+  /** When the last message could have been sent at the earliest, had it been there. */
+  private long pacedNanos;
 
   // Guarded by this.
   private List<EarlyFrame> unsent = new ArrayList<>();
@@ -59,7 +64,7 @@ final class EarlyStream implements EarlyFrame.Outlet {
     this.hasRoom = hasRoom;
     sentBytes = LogServer.sentBytes(metrics, "early");
     anyWantedUntilNanos = scheduler.nowNanos();
-    sentNanos = scheduler.nowNanos() - LEAST_INTERVAL_NANOS;
+    pacedNanos = scheduler.nowNanos() - LEAST_INTERVAL_NANOS;
   }
 
   void want(String site) {
@@ -86,7 +91,7 @@ final class EarlyStream implements EarlyFrame.Outlet {
   }
 
   private void flushSoon() {
-    long waitNanos = sentNanos + LEAST_INTERVAL_NANOS - scheduler.nowNanos();
+    long waitNanos = pacedNanos + LEAST_INTERVAL_NANOS - scheduler.nowNanos();
     if (waitNanos > 0) {
       scheduler.schedule(waitNanos, this::flush);
     } else {
@@ -100,13 +105,16 @@ final class EarlyStream implements EarlyFrame.Outlet {
     if (history == null) {
       return;
     }
-    sentNanos = scheduler.nowNanos();
+    long sentNanos = scheduler.nowNanos();
+    pacedNanos =
+        Math.max(
+            pacedNanos + LEAST_INTERVAL_NANOS, sentNanos - SAVED_INTERVALS * LEAST_INTERVAL_NANOS);
     wantedUntilNanos.values().removeIf(untilNanos -> untilNanos - sentNanos <= 0);
     byte[] message = FeedCodec.encode(new Early(history.epochs().current(), frame));
     for (Peer relay : leases.streaming()) {
       if (wantedUntilNanos.containsKey(relay.site()) && hasRoom.test(relay.site())) {
         sentBytes.add(message.length);
-        outbox.sendLive(relay, message);
+        outbox.sendEarly(relay, message);
       }
     }
   }

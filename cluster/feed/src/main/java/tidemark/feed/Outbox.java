@@ -32,6 +32,10 @@ final class Outbox {
     network.send(to, Service.FEED, Lane.LIVE, message);
   }
 
+  void sendEarly(Peer to, byte[] message) {
+    network.send(to, Service.EARLY, Lane.LIVE, message);
+  }
+
   void sendReliably(Peer to, FeedMessage message) {
     sendReliably(to, FeedCodec.encode(message));
   }

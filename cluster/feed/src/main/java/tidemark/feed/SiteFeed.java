@@ -11,7 +11,6 @@ import tidemark.core.Metrics;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.feed.FeedMessage.Answer;
-import tidemark.feed.FeedMessage.Early;
 import tidemark.feed.FeedMessage.Fetch;
 import tidemark.feed.FeedMessage.JoinRequest;
 import tidemark.feed.FeedMessage.Joined;
@@ -68,6 +67,7 @@ public final class SiteFeed implements Feed, SiteRelay {
   private final Membership membership;
   private final FeedCounters counters;
   private final PastFetches pastFetches;
+  private final EarlyRelay early = new EarlyRelay();
   private @Nullable Listener listener;
   private @Nullable JoinedLog log;
   private UUID joinedHistory = Floor.NO_HISTORY;
@@ -134,8 +134,14 @@ public final class SiteFeed implements Feed, SiteRelay {
             membership.onUnreachable(peer);
           }
         });
+    early.listenOn(network);
     scheduler.execute(this::tick);
     scheduler.repeat(Membership.TICK_NANOS, this::tick);
+  }
+
+  /** Moves the early changes to the thread of another network, which should bring the replies. */
+  public void takeEarlyChangesFrom(Network side) {
+    early.listenOn(side);
   }
 
   @Override
@@ -348,14 +354,6 @@ public final class SiteFeed implements Feed, SiteRelay {
           log.onPiece(piece);
         }
       }
-      case Early early -> {
-        if (log != null
-            && joinCause == null
-            && early.epoch().equals(log.branch().epochs().current())) {
-          membership.children().forEach(child -> outbox.sendLive(child, bytes));
-          Objects.requireNonNull(listener).onEarly(early.frame());
-        }
-      }
       case NoPiece refusal -> {
         if (log != null) {
           log.onNoPiece(refusal);
@@ -373,6 +371,7 @@ public final class SiteFeed implements Feed, SiteRelay {
     if (log == null) {
       return;
     }
+    early.follow(log.branch(), membership.children(), Objects.requireNonNull(listener));
     if (message instanceof Status status) {
       log.expect(status.progress(), /* isHome= */ false);
     } else if (message instanceof Answer answer && isRelay()) {

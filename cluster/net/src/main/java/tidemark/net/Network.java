@@ -15,6 +15,8 @@ public interface Network {
   enum Service {
     /** The log, probes and membership. */
     FEED,
+    /** The early changes, which go ahead of the log. */
+    EARLY,
     /** Requests to the database. */
     HOME,
     /** The database's replies. */

@@ -25,8 +25,11 @@ public interface Feed extends HomeRoute {
     /** The next frame, which starts exactly where the last one, or the join, ended. */
     void onFrame(Frame frame);
 
-    /** It may overlap earlier ones and the frames, or leave a gap. */
-    default void onEarly(EarlyFrame frame) {}
+    /**
+     * It may overlap earlier ones and the frames, or leave a gap. It may come on another thread,
+     * and so be of a history that the listener has just left.
+     */
+    default void onEarly(UUID history, EarlyFrame frame) {}
 
     /** Rows that frames already given had withheld, in the form of {@link Frame#only}. */
     void onRepair(Frame repair);

@@ -13,7 +13,7 @@ import tidemark.sql.Scanned;
  * token, if they are whole in between and none of their changes meets it. Nothing fetches one that
  * is lost: the stretch before it is of no use from then on, and the seal that passes it mends that.
  *
- * <p>One thread adds frames, and any may ask.
+ * <p>Thread-safe. Those who ask take no lock.
  */
 public final class EarlyLog {
   /** Over a second of 30,000 small commits, which is far longer than a seal takes. */
@@ -41,7 +41,7 @@ public final class EarlyLog {
     this.sealedTs = sealedTs;
   }
 
-  public void add(EarlyFrame frame) {
+  public synchronized void add(EarlyFrame frame) {
     for (EarlyFrame.Commit commit : frame.commits()) {
       commits.set(commit.xid() & (REMEMBERED_COMMITS - 1), commit);
     }
@@ -52,7 +52,7 @@ public final class EarlyLog {
     takeInWhatFollows();
   }
 
-  public void onSealed(long ts) {
+  public synchronized void onSealed(long ts) {
     sealedTs = ts;
     takeInWhatFollows();
   }

@@ -60,9 +60,10 @@ public interface Backend {
   }
 
   /**
-   * Runs a task once {@link #reachedTs} is beyond a timestamp, or soon after the wait if it is not.
+   * Runs a task once {@link #reachedTs} is beyond a timestamp, or after some milliseconds if it is
+   * not. Any thread may ask, and any may run the task.
    */
-  default void awaitBeyond(long ts, long waitNanos, Runnable task) {
+  default void awaitBeyond(long ts, Runnable task) {
     task.run();
   }
 

@@ -38,6 +38,7 @@ public final class HandedOverBackend implements Backend {
   private final Backend backend;
   private final LoopReader here;
   private final Scheduler clock;
+  private final Executor sessionLoop;
   private final Executor requests;
   private final Executor replies;
 
@@ -51,6 +52,7 @@ public final class HandedOverBackend implements Backend {
     this.backend = backend;
     this.clock = backendLoop;
     this.here = backend.newLoopReader();
+    this.sessionLoop = sessionLoop;
     this.requests = new Gathering(sessionLoop, backendLoop);
     this.replies = new Gathering(backendLoop, sessionLoop);
   }
@@ -92,10 +94,7 @@ public final class HandedOverBackend implements Backend {
   private void awaitEarly(Waiting read, long reachedTs) {
     awaitingEarly.add(read);
     if (awaitingEarly.size() == 1) {
-      requests.execute(
-          () ->
-              backend.awaitBeyond(
-                  reachedTs, EARLY_PATIENCE_NANOS, () -> replies.execute(this::retryAwaiting)));
+      backend.awaitBeyond(reachedTs, () -> sessionLoop.execute(this::retryAwaiting));
     }
   }
 

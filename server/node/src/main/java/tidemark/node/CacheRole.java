@@ -17,6 +17,7 @@ import tidemark.disk.Disk;
 import tidemark.disk.DiskSettings;
 import tidemark.feed.FeedLimits;
 import tidemark.feed.SiteFeed;
+import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.net.SiteRelay;
 import tidemark.origin.Backend;
@@ -123,6 +124,11 @@ final class CacheRole implements Role {
   @Override
   public void fallBackOn(Uplink given) {
     uplink = given;
+  }
+
+  @Override
+  public void takeEarlyChangesFrom(Network side) {
+    feed.takeEarlyChangesFrom(side);
   }
 
   @Override

@@ -136,6 +136,7 @@ public final class Node {
     uplink.call(
         () -> {
           sharedTokens.keepGreeting();
+          role.takeEarlyChangesFrom(beside);
           frontend.shareCancels(uplink, beside, neighbours);
           return true;
         });

@@ -5,6 +5,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.cache.read.Practice;
+import tidemark.net.Network;
 import tidemark.net.SiteRelay;
 import tidemark.node.admin.OrderExchange;
 import tidemark.node.admin.SessionExchange;
@@ -68,6 +69,9 @@ interface Role extends Observed {
   }
 
   default void fallBackOn(Uplink uplink) {}
+
+  /** The network is that of the thread which takes home's replies. */
+  default void takeEarlyChangesFrom(Network side) {}
 
   default void reportOn(SiteStandby standby) {}
 

@@ -3,6 +3,7 @@ package tidemark.cache;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
@@ -70,9 +71,7 @@ public final class CacheNode implements Backend {
   private final HomeClient home;
   private final LogWait logWait;
 
-  /** For what the early changes may answer as well as the log. */
-  private final LogWait earlyWait;
-
+  private final EarlyWait earlyWait;
   private final EarlyPassing passing;
   private final Activity activity;
   private final Resolver resolver;
@@ -100,7 +99,7 @@ public final class CacheNode implements Backend {
         new Neighbours(scheduler, network, placement, feed::branch, feed::hasFreshProof, random);
     this.home = new HomeClient(scheduler, network, feed, placement::size, random);
     this.logWait = new LogWait(scheduler, feed);
-    this.earlyWait = new LogWait(scheduler, feed);
+    this.earlyWait = new EarlyWait(scheduler, this::reachedTs);
     this.passing = new EarlyPassing(metrics);
     this.activity = new Activity(metrics);
     DiskTier disk =
@@ -285,10 +284,8 @@ public final class CacheNode implements Backend {
   }
 
   @Override
-  public void awaitBeyond(long ts, long waitNanos, Runnable task) {
-    if (reachedTs() > ts || !earlyWait.parkFor(waitNanos, ts + 1, task)) {
-      task.run();
-    }
+  public void awaitBeyond(long ts, Runnable task) {
+    earlyWait.awaitBeyond(ts, task);
   }
 
   @Override
@@ -630,21 +627,23 @@ public final class CacheNode implements Backend {
       holdings = new Holdings(parts, history, ts, catalog, practice::run);
       resolver.onJoin(holdings);
       logWait.onLog(ts);
-      earlyWait.onLog(ts);
+      earlyWait.onNews();
     }
 
     @Override
     public void onFrame(Frame frame) {
       Objects.requireNonNull(holdings).apply(frame);
       logWait.onLog(frame.closedTs());
-      earlyWait.onLog(EarlyPassing.reachedTs(holdings));
+      earlyWait.onNews();
     }
 
     @Override
-    public void onEarly(EarlyFrame frame) {
-      Holdings held = Objects.requireNonNull(holdings);
-      held.early.add(frame);
-      earlyWait.onLog(EarlyPassing.reachedTs(held));
+    public void onEarly(UUID history, EarlyFrame frame) {
+      Holdings held = holdings;
+      if (held != null && held.isIn(history)) {
+        held.early.add(frame);
+        earlyWait.onNews();
+      }
     }
 
     @Override
