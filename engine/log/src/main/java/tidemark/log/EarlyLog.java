@@ -89,7 +89,18 @@ public final class EarlyLog {
 
   /** Whether it has every change after one timestamp and up to another, under this catalog. */
   public boolean isWhole(long catalogVersion, long afterTs, long throughTs) {
-    return stretchOver(catalogVersion, afterTs, throughTs) != null;
+    return pointOver(catalogVersion, afterTs, throughTs) != null;
+  }
+
+  /** Its changes, which may go further, if it {@linkplain #isWhole is whole}. Otherwise null. */
+  public @Nullable LogPoint pointOver(long catalogVersion, long afterTs, long throughTs) {
+    Stretch stretch = whole;
+    return stretch != null
+            && stretch.catalogVersion == catalogVersion
+            && stretch.afterTs <= afterTs
+            && throughTs <= stretch.point.closedTs()
+        ? stretch.point
+        : null;
   }
 
   /** Whether it shows that what was read at one timestamp is the same at a later one. */
@@ -99,18 +110,8 @@ public final class EarlyLog {
       long catalogVersion,
       long afterTs,
       long throughTs) {
-    Stretch stretch = stretchOver(catalogVersion, afterTs, throughTs);
-    return stretch != null && stretch.point.leavesAlone(scanned, filters, afterTs, throughTs);
-  }
-
-  private @Nullable Stretch stretchOver(long catalogVersion, long afterTs, long throughTs) {
-    Stretch stretch = whole;
-    return stretch != null
-            && stretch.catalogVersion == catalogVersion
-            && stretch.afterTs <= afterTs
-            && throughTs <= stretch.point.closedTs()
-        ? stretch
-        : null;
+    LogPoint point = pointOver(catalogVersion, afterTs, throughTs);
+    return point != null && point.leavesAlone(scanned, filters, afterTs, throughTs);
   }
 
   /**

@@ -17,9 +17,11 @@ import tidemark.sql.footprint.TablePart;
  *
  * @param floorTs what the read must reflect, which the log may not have reached yet
  * @param isFloorProved false if it would take a trip home to say how fresh is fresh enough
+ * @param early the early changes, if the log is short of the floor and they are whole up to there.
+ *     The catalog is then the same at the floor.
  */
 public record LogSight(
-    UUID history, LogPoint point, Catalog catalog, long floorTs, boolean isFloorProved) {
+    UUID history, LogPoint point, Catalog catalog, long floorTs, boolean isFloorProved, @Nullable LogPoint early) {
   public long closedTs() {
     return point.closedTs();
   }

@@ -1,5 +1,6 @@
 package tidemark.cache;
 
+import tidemark.log.LogPoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -265,8 +266,12 @@ public final class CacheNode implements Backend {
     }
     Floor floor = entrance.floor(held, token, maxStalenessNanos, scheduler.nowNanos());
     Frontier frontier = held.log.frontier();
+    LogPoint early =
+        frontier.ts() < floor.ts()
+            ? held.early.pointOver(frontier.catalog().version(), frontier.ts(), floor.ts())
+            : null;
     return new LogSight(
-        held.history.id(), frontier.point(), frontier.catalog(), floor.ts(), floor.proved());
+        held.history.id(), frontier.point(), frontier.catalog(), floor.ts(), floor.proved(), early);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package tidemark.session.kept;
 
+import tidemark.log.LogPoint;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -80,6 +81,14 @@ public final class Dependencies {
       checkedTs = sight.closedTs();
     }
     return true;
+  }
+
+  /** Whether the early changes leave them alone, from the end of the log up to a read's floor. */
+  boolean areUntouchedEarlyIn(LogSight sight) {
+    LogPoint early = sight.early();
+    return early != null
+        && early.isUntouchedSince(wholes, sight.closedTs())
+        && parts.stream().allMatch(part -> early.isUntouchedSince(part, sight.closedTs()));
   }
 
   int bytes() {

@@ -114,6 +114,16 @@ public final class KeptAnswers {
     public boolean holdsIn(LogSight sight) {
       return history.equals(sight.history()) && dependencies.areUntouchedIn(sight, sinceTs);
     }
+
+    /**
+     * Where an answer that {@linkplain #holdsIn holds} is known to be right: at the read's floor if
+     * the early changes carry it there, and otherwise at the end of the log.
+     */
+    public long provenTs(LogSight sight) {
+      return tokenTs <= sight.closedTs() && dependencies.areUntouchedEarlyIn(sight)
+          ? sight.floorTs()
+          : sight.closedTs();
+    }
   }
 
   public final int maxAnswerBytes;

@@ -155,13 +155,13 @@ public final class KeptAnswerRun {
     if (answer == null || !sight.isFloorProved()) {
       throw missing();
     }
-    long closedTs = sight.closedTs();
+    long provenTs = answer.provenTs(sight);
     long neededTs = Math.max(sight.floorTs(), answer.tokenTs());
-    if (closedTs < neededTs) {
+    if (provenTs < neededTs) {
       run.reads.awaitLog(neededTs, request);
     } else if (part.hasRows() && !run.reads.waits()) {
-      state.snapshot = closedTs;
-      state.raiseToken(closedTs);
+      state.snapshot = provenTs;
+      state.raiseToken(provenTs);
       state.source = "node";
     }
     return answer;
@@ -253,7 +253,7 @@ public final class KeptAnswerRun {
         describe(answer, statement);
       }
     }
-    if (sight != null && sight.closedTs() < sight.floorTs()) {
+    if (sight != null && sight.closedTs() < sight.floorTs() && sight.early() == null) {
       run.reads.awaitLog(sight.floorTs(), group.getFirst());
     }
   }

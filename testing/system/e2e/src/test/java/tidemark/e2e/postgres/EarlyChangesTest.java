@@ -37,6 +37,8 @@ class EarlyChangesTest {
             CREATE INDEX ON job (queue);
             CREATE TABLE calm (id int PRIMARY KEY, n int);
             INSERT INTO calm VALUES (1, 1);
+            CREATE TABLE memo (id int PRIMARY KEY, state text);
+            INSERT INTO memo VALUES (1, 'read');
             CREATE TABLE bag (n int);
             ALTER TABLE bag REPLICA IDENTITY FULL;
             CREATE TABLE visit (day int, id int, n int, PRIMARY KEY (day, id)) PARTITION BY LIST (day);
@@ -117,6 +119,41 @@ class EarlyChangesTest {
     }
   }
 
+  /** The site cannot run {@code to_tsvector}, so it keeps PostgreSQL's answers. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          UPDATE job SET state = 'done' WHERE id = 1; job WHERE id = 1; job WHERE id = 2
+          UPDATE job SET queue = 9 WHERE id = 1; job WHERE queue = 1; job WHERE queue = 2
+          UPDATE job SET queue = 2 WHERE id = 1; job WHERE queue = 2; job WHERE queue = 3
+          DELETE FROM job WHERE id = 1; job; memo
+          INSERT INTO job SELECT n, 2, 'new' FROM generate_series(10, 999) n; job WHERE queue = 2; memo
+          """)
+  void aWriteHoldsUpOnlyTheKeptAnswersThatItTouches(String write, String touched, String untouched)
+      throws Exception {
+    String words = "SELECT to_tsvector('simple', 'jobs ' || coalesce(string_agg(state, ' '), '')) FROM ";
+    fronted.awaitCached(words + touched);
+    fronted.awaitCached(words + untouched);
+    String before = fronted.direct(words + touched);
+    try (Session writer = fronted.far();
+        Session reader = fronted.far();
+        Gate gate = fronted.gate().holdSeals()) {
+      writer.write(write);
+      gate.awaitEarlyChanges(writer.token());
+
+      assertEquals(fronted.direct(words + untouched), writer.read(words + untouched));
+      assertEquals("node", writer.source());
+      assertEquals(writer.token(), writer.snapshot());
+
+      String after = reader.read(words + touched);
+      assertEquals(fronted.direct(words + touched), after);
+      assertNotEquals(before, after);
+    }
+  }
+
   @Test
   void aReadDoesNotPassAnothersCommitThatItsRolesWriteHasMet() throws Exception {
     String read = "SELECT count(*) FROM job WHERE queue = 1";
@@ -154,6 +191,19 @@ class EarlyChangesTest {
       assertEquals("42501", assertThrows(SQLException.class, () -> far.read(CALM)).getSQLState());
     } finally {
       fronted.direct("GRANT SELECT ON calm TO app");
+    }
+  }
+
+  @Test
+  void noKeptAnswerPassesAChangeOfTheCatalog() throws Exception {
+    String read = "SELECT to_tsvector('simple', state) FROM memo";
+    fronted.awaitCached(read);
+    try (Session far = fronted.far();
+        Gate _ = fronted.gate().holdSeals()) {
+      far.write("REVOKE SELECT ON memo FROM app; UPDATE job SET state = 'done' WHERE id = 1");
+      assertEquals("42501", assertThrows(SQLException.class, () -> far.read(read)).getSQLState());
+    } finally {
+      fronted.direct("GRANT SELECT ON memo TO app");
     }
   }
 
