@@ -21,7 +21,12 @@ import tidemark.sql.footprint.TablePart;
  *     The catalog is then the same at the floor.
  */
 public record LogSight(
-    UUID history, LogPoint point, Catalog catalog, long floorTs, boolean isFloorProved, @Nullable LogPoint early) {
+    UUID history,
+    LogPoint point,
+    Catalog catalog,
+    long floorTs,
+    boolean isFloorProved,
+    @Nullable LogPoint early) {
   public long closedTs() {
     return point.closedTs();
   }

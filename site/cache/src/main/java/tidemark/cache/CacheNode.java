@@ -1,6 +1,5 @@
 package tidemark.cache;
 
-import tidemark.log.LogPoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +32,7 @@ import tidemark.disk.DiskSettings;
 import tidemark.disk.DiskTier;
 import tidemark.log.EarlyFrame;
 import tidemark.log.Frame;
+import tidemark.log.LogPoint;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.origin.Backend;

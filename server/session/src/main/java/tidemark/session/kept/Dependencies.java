@@ -1,6 +1,5 @@
 package tidemark.session.kept;
 
-import tidemark.log.LogPoint;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -8,6 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Rows;
 import tidemark.core.SqlType;
+import tidemark.log.LogPoint;
 import tidemark.origin.LogSight;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;

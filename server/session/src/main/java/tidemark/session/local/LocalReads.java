@@ -179,6 +179,19 @@ public final class LocalReads {
   /** The rows, or null if they have not come. */
   @Nullable ResultRows read(
       Verdict verdict, byte[] arguments, OwnWrites own, WaitingMessage request, int index) {
+    return read(verdict, arguments, own, request, index, /* isRetry= */ false);
+  }
+
+  /**
+   * @param isRetry whether an answer to it has shown that it reads the row of a refused save
+   */
+  private @Nullable ResultRows read(
+      Verdict verdict,
+      byte[] arguments,
+      OwnWrites own,
+      WaitingMessage request,
+      int index,
+      boolean isRetry) {
     Fetch<?> fetch = request.fetch(index);
     // The clock has to be after every write.
     boolean readsClock = verdict.query.isVolatile();
@@ -191,6 +204,7 @@ public final class LocalReads {
     Fetch.Pin pin = snapshot.isTaken() ? snapshot.pinFor(fetch, sharedTs()) : null;
     long token = Math.max(state.token, verdict.catalogVersion);
     if (fetch == null
+        || isRetry
         || (fetch.wasDropped && !isAhead)
         || !serves(fetch, verdict, token)
         || !fetch.hasArguments(arguments)
@@ -215,8 +229,12 @@ public final class LocalReads {
       if (nowMicros < 0) {
         return null;
       }
-      long stalenessNanos =
-          pin == null && mustBeFresh(verdict.served.tables()) ? 0 : state.stalenessNanos();
+      boolean isFresh =
+          isRetry
+              || (pin == null
+                  && mustBeFresh(verdict.served.tables())
+                  && !client.reads.knowsRefusedRow());
+      long stalenessNanos = isFresh ? 0 : state.stalenessNanos();
       Fetch<ReadResult> asked = new Fetch<>(verdict, token, stalenessNanos);
       request.keep(index, asked);
       asked.isEarly = isAhead;
@@ -257,6 +275,11 @@ public final class LocalReads {
       throw Reasons.because("its result is too large for a site to hold");
     }
     requireVersion(result.catalogVersion());
+    if (fetch.maxStalenessNanos != 0
+        && mustBeFresh(verdict.served.tables())
+        && !client.reads.isNoRetry(result.scanned())) {
+      return read(verdict, arguments, own, request, index, /* isRetry= */ true);
+    }
     if (pin != null && !pin.equals(new Fetch.Pin(result.history(), result.label()))) {
       throw Reasons.because("the site has lost its transaction's snapshot");
     }

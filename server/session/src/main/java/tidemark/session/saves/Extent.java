@@ -138,7 +138,7 @@ public sealed interface Extent {
     }
   }
 
-  private static ScanFilters keepingAll(IntToLongFunction columnsOfScan) {
+  static ScanFilters keepingAll(IntToLongFunction columnsOfScan) {
     return new ScanFilters() {
       @Override
       public long columns(int scan) {

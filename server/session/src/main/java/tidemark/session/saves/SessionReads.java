@@ -12,10 +12,13 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Promises;
+import tidemark.core.Rows;
 import tidemark.core.Scheduler;
 import tidemark.log.KeyChange;
 import tidemark.origin.LogSight;
 import tidemark.origin.Read;
+import tidemark.sql.ScanFilters;
+import tidemark.sql.Scanned;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.imprint.Selection;
 import tidemark.sql.imprint.Targets;
@@ -57,6 +60,9 @@ public final class SessionReads {
   /** The table of its last refusal, until it writes there; otherwise 0. */
   private int refusedTable;
 
+  /** Why it was refused. It is null if any read of that table may be the retry. */
+  private @Nullable Mark refusedFor;
+
   private long refusedNanos;
   private int freshReads;
   private int freshReadsLeft;
@@ -82,8 +88,8 @@ public final class SessionReads {
   public void add(SiteRead read) {
     lastTargets = read.targets();
     remember(read);
+    freshReadsLeft -= (freshReadsLeft > 0 && read.tables().contains(refusedTable)) ? 1 : 0;
     if (read.isFresh()) {
-      freshReadsLeft -= (freshReadsLeft > 0 && read.tables().contains(refusedTable)) ? 1 : 0;
       return;
     }
     unresolved.add(read);
@@ -333,11 +339,43 @@ public final class SessionReads {
             && sweep.nowNanos() - refusedNanos < RETRY_NANOS);
   }
 
+  /** Whether {@link #isNoRetry} may yet excuse a read that {@link #mustBeFresh}. */
+  public boolean knowsRefusedRow() {
+    return refusedFor != null;
+  }
+
+  /**
+   * Whether the log shows that the refused row has not been in a read's ranges, from the commit
+   * that was missed until now. Most programs do not retry, and go on to read other rows.
+   */
+  public boolean isNoRetry(List<Scanned> ranges) {
+    Mark mark = refusedFor;
+    KeyChange last = mark == null ? null : lastChangeOf(mark);
+    LogSight sight = sweep.backend.sight(0, Read.MAX_STALENESS_NANOS);
+    // A large result comes without its ranges.
+    if (mark == null || last == null || sight == null || ranges.isEmpty()) {
+      return false;
+    }
+    long afterTs = mark.missed().commitTs() - 1;
+    long throughTs = Math.max(last.firstTs(), last.commitTs());
+    ScanFilters anyChange = Extent.keepingAll(_ -> Rows.ALL_COLUMNS);
+    return sight.catalog().version() <= afterTs
+        && sight.suspectsAmong(ranges, afterTs).stream()
+            .map(range -> sight.missedBy(range, anyChange, afterTs, throughTs))
+            .allMatch(changes -> changes != null && changes.isEmpty());
+  }
+
+  /** It comes just before {@link #onRefused}. */
+  void onRefusedFor(Mark mark) {
+    refusedFor = mark;
+  }
+
   public void onRefused(int table) {
     long nowNanos = sweep.nowNanos();
     boolean isAgain = table == refusedTable && nowNanos - refusedNanos < STALE_NANOS;
     freshReads = isAgain ? Math.min(4 * freshReads, MAX_REREADS) : FIRST_FRESH_READS;
     freshReadsLeft = freshReads;
+    refusedFor = isAgain ? null : refusedFor;
     refusedTable = table;
     refusedNanos = nowNanos;
   }

@@ -334,10 +334,14 @@ public final class SessionWrites {
   public @Nullable Target onRefused(String detail) {
     others.onRollback();
     Cause cause = causes.get(detail);
-    if (cause != null && cause.isOfOtherSession) {
+    if (cause == null) {
+      return null;
+    }
+    reads.onRefusedFor(cause.mark);
+    if (cause.isOfOtherSession) {
       others.onRefusedFor(cause.mark);
     }
-    return cause == null ? null : cause.mark.table();
+    return cause.mark.table();
   }
 
   /** PostgreSQL has answered all that was sent, and is outside a transaction. */

@@ -134,7 +134,8 @@ class EarlyChangesTest {
           """)
   void aWriteHoldsUpOnlyTheKeptAnswersThatItTouches(String write, String touched, String untouched)
       throws Exception {
-    String words = "SELECT to_tsvector('simple', 'jobs ' || coalesce(string_agg(state, ' '), '')) FROM ";
+    String words =
+        "SELECT to_tsvector('simple', 'jobs ' || coalesce(string_agg(state, ' '), '')) FROM ";
     fronted.awaitCached(words + touched);
     fronted.awaitCached(words + untouched);
     String before = fronted.direct(words + touched);

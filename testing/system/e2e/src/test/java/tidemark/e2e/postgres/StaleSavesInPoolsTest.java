@@ -321,6 +321,21 @@ class StaleSavesInPoolsTest extends ShopTest {
     }
   }
 
+  @Test
+  void afterARefusalOnlyTheReadsOfItsRowGoHome() throws Exception {
+    String otherRow = "SELECT total FROM cart WHERE id = 2";
+    try (Visit visit = shop.visit()) {
+      visit.readStale(TOTAL, ADD);
+      visit.cache(Form.QUERIES, List.of(TOTAL, otherRow));
+      assertEquals(REFUSED, visit.errorsOf(SAVE));
+
+      visit.far.run(otherRow);
+      assertEquals("node", visit.far.parameters.get("tidemark.source"));
+      visit.far.run("SELECT id, total FROM cart WHERE id < 2");
+      assertEquals("home", visit.far.parameters.get("tidemark.source"));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
