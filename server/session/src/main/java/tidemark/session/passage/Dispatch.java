@@ -18,33 +18,39 @@ final class Dispatch {
 
   private final Passage passage;
   private final RoutedSession client;
-  private final Awaited<Outbound.Sent> awaited;
   private final Outbound outbound;
   private final Recorder recorder;
   private final Settlement settlement;
 
+  /** What the pipe was opened for. A read that fell back ceases to count so at any write. */
+  private Note.Need need = Note.Need.WRITE;
+
   Dispatch(
       Passage passage,
       RoutedSession client,
-      Awaited<Outbound.Sent> awaited,
       Outbound outbound,
       Recorder recorder,
       Settlement settlement) {
     this.passage = passage;
     this.client = client;
-    this.awaited = awaited;
     this.outbound = outbound;
     this.recorder = recorder;
     this.settlement = settlement;
   }
 
+  boolean hasFallenBack() {
+    return need == Note.Need.FALLBACK;
+  }
+
+  void onWritten() {
+    need = Note.Need.WRITE;
+  }
+
   void write(List<WaitingMessage> requests, PassReason why, State state) {
-    outbound.foresee(requests);
     for (WaitingMessage request : requests) {
-      if (!passage.isInGroup && !request.isOfCopy() && request.type != 'H') {
+      if (!passage.isInGroup() && !request.isOfCopy() && request.type != 'H') {
         outbound.beginGroup(requests, state);
         SuspendedPortal.among(state.portals).forEach(this::handOver);
-        passage.isInGroup = true;
       }
       outbound.handOverPortal(request, state);
       if (settlement.presumptions.hasAny() && outbound.mayCommitEarlier(request)) {
@@ -52,15 +58,14 @@ final class Dispatch {
       }
       if (request.type == 'Q' || request.type == 'B' || request.type == 'F') {
 
-        passage.need =
-            passage.hasFallenBack() && !CatchUp.mayDelay(outbound.textOf(request))
-                ? Note.Need.WRITE
-                : passage.need;
+        if (hasFallenBack() && !CatchUp.mayDelay(outbound.textOf(request))) {
+          onWritten();
+        }
         settlement.writes.add(request, client.namespace);
         passage.transaction.onRun(request.portal, outbound.textOf(request), state.settings);
         Note presume =
             settlement.presumptions.onRun(
-                outbound.textOf(request), request.type == 'Q', passage.hasTemporaries);
+                outbound.textOf(request), request.type == 'Q', passage.hasTemporaries());
         if (presume != null) {
           outbound.note(presume);
         }
@@ -71,8 +76,7 @@ final class Dispatch {
       recorder.send(request, () -> outbound.send(request, why, state));
       passage.replies.onSent(request.type);
       if (Awaited.endsGroup(request.type)) {
-        // A Query that is skipped ends nothing.
-        passage.isInGroup = awaited.skips();
+        outbound.outlook.endGroup();
         client.namespace.endGroup();
       }
     }
@@ -104,11 +108,17 @@ final class Dispatch {
     return WaitingMessage.textsOf(requests, outbound::textOf).stream().map(Text::traits).toList();
   }
 
+  /** Gives what a pipe is opened for that begins with these. */
+  Note.Need onNewPipe(List<WaitingMessage> requests, boolean isFallback) {
+    need = needOf(requests, isFallback);
+    return need;
+  }
+
   /**
    * A transaction that has fallen back has done nothing but read so far. A token is handed over
    * ahead of a write, and so has the same place in the queue.
    */
-  Note.Need needOf(List<WaitingMessage> requests, boolean isFallback) {
+  private Note.Need needOf(List<WaitingMessage> requests, boolean isFallback) {
     List<Traits> all = traitsOf(requests);
     if (isFallback && all.stream().noneMatch(traits -> traits.writes)) {
       return Note.Need.FALLBACK;

@@ -16,7 +16,7 @@ final class Inbound {
   private final Outbound outbound;
   private final Recorder recorder;
   private final Settlement settlement;
-  GroupProgress answering = new GroupProgress();
+  private GroupProgress answering = new GroupProgress();
 
   Inbound(
       Passage passage,
@@ -33,13 +33,21 @@ final class Inbound {
     this.settlement = settlement;
   }
 
+  GroupProgress answering() {
+    return answering;
+  }
+
+  void onGroupEnd() {
+    answering = new GroupProgress();
+  }
+
   void forward(FramedMessage reply) {
     answering.onForwarded(reply);
     passage.replies.add(reply);
   }
 
   void take(FramedMessage reply, Output out) {
-    outbound.beforeHandOver = null;
+    outbound.onReply();
     if (client.admission.isProvisional()) {
       // Home has run something, so its own look has found the login good.
       client.admission.confirm();
@@ -49,7 +57,7 @@ final class Inbound {
       passage.onFatal(reply, out);
     } else if (reply.type() != 'E' || !wouldSkipQuery()) {
       match(reply, out);
-    } else if (awaited.hasLaterGroup() || passage.isInGroup) {
+    } else if (awaited.hasLaterGroup() || passage.isInGroup()) {
       passage.onFailure(true, out);
     } else {
       match(reply, out);
@@ -68,7 +76,7 @@ final class Inbound {
 
   private void match(FramedMessage reply, Output out) {
     Awaited.Request<Outbound.Sent> request = awaited.onReply(reply.type());
-    passage.isInGroup |= awaited.skips();
+    outbound.outlook.reopenGroupIf(awaited.skips());
     Outbound.Sent sent = request == null ? null : request.remark();
     if (request != null) {
       if (absorbs(request, reply, out)) {
@@ -118,7 +126,7 @@ final class Inbound {
     }
     if (sent != null
         && reply.type() == 'C'
-        && (sent.mayCommit() || outbound.mayRunAlone)
+        && (sent.mayCommit() || outbound.outlook.mayRunAlone())
         && !settlement.isHarmless()) {
       passage.replies.markCommit();
     }

@@ -85,6 +85,7 @@ final class Outbound {
   private final Routing routing;
   private final RoutedNamespace namespace;
   private final Awaited<Sent> awaited;
+  final Outlook outlook;
   private final ParameterReporter reporter;
   final OwnSettings ownSettings;
   final HeldSnapshot snapshot;
@@ -112,34 +113,20 @@ final class Outbound {
   private boolean hasFailed;
 
   /** A transaction with savepoints that the site has handed over, until PostgreSQL replies. */
-  @Nullable State beforeHandOver;
+  private @Nullable State beforeHandOver;
 
   final MovedCursors movedCursors = new MovedCursors();
 
   private final ByteWriter bytes = new ByteWriter();
 
   /** One that the reads at hand were handed, and that home has yet to check; or 0. */
-  long doubtedToken;
+  private long doubtedToken;
 
   /** Since all was last answered. After an error, there is no telling which of them have run. */
-  boolean hasSentSavepoints;
+  private boolean hasSentSavepoints;
 
   /** The site's portals from before that, which PostgreSQL lacks and an error may leave open. */
-  final Set<String> earlierPortals = new HashSet<>(0);
-
-  /** Whether a transaction is open once all that was sent has run. */
-  boolean expectsTransaction;
-
-  /** Whether that rests on a {@code BEGIN} that has no answer yet, in this or an earlier group. */
-  private boolean hasBegun;
-
-  private boolean hasBegunInGroup;
-
-  /**
-   * Whether a statement was sent that may commit though its words do not say so, as it does if an
-   * earlier group's BEGIN fails.
-   */
-  boolean mayRunAlone;
+  private final Set<String> earlierPortals = new HashSet<>(0);
 
   Outbound(
       Routing routing,
@@ -156,21 +143,42 @@ final class Outbound {
     this.routing = routing;
     this.namespace = namespace;
     this.awaited = awaited;
+    outlook = new Outlook(awaited);
     snapshot = new HeldSnapshot(routing);
     this.ownSettings = ownSettings;
     this.signals = signals;
   }
 
   /** PostgreSQL has answered all that was sent. */
-  void onAnswered() {
+  void onAnswered(boolean isInTransaction) {
+    outlook.expect(isInTransaction);
     // PostgreSQL reports only some of them, and the site learns the rest as the transaction ends.
-    areSettingsInDoubt &= expectsTransaction;
+    areSettingsInDoubt &= isInTransaction;
     hasSentSavepoints = false;
     earlierPortals.clear();
   }
 
-  /** Takes the requests that are about to be sent. */
-  void foresee(List<WaitingMessage> requests) {
+  void onReply() {
+    beforeHandOver = null;
+  }
+
+  /** Gives the site's portals that a transaction still has, now that it has failed. */
+  @Nullable Portals portalsAfterError(State state) {
+    return Portals.withLost(hasSentSavepoints ? null : state.portals, earlierPortals);
+  }
+
+  /** No answer will come, so the site takes back a transaction that it has just handed over. */
+  void onLost(State state) {
+    if (beforeHandOver != null) {
+      state.takeBack(beforeHandOver);
+      beforeHandOver = null;
+    }
+    earlierPortals.clear();
+  }
+
+  /** Takes the requests that are about to be sent, and their {@link #doubtedToken}. */
+  void foresee(List<WaitingMessage> requests, long token) {
+    doubtedToken = token;
     described.clear();
     for (WaitingMessage request : requests) {
       lastUnnamed = request.type == 'P' && request.statement.isEmpty() ? request : lastUnnamed;
@@ -195,9 +203,7 @@ final class Outbound {
   /** Brings PostgreSQL up to date with what the site has answered since the last group. */
   void beginGroup(List<WaitingMessage> group, State state) {
     ensured.clear();
-    hasBegun &= !awaited.isEmpty();
-    mayRunAlone &= !awaited.isEmpty();
-    hasBegunInGroup = false;
+    outlook.beginGroup();
     hasFailed = state.status == 'E';
     if (state.portals != null) {
       earlierPortals.addAll(Portals.names(state.portals));
@@ -220,7 +226,7 @@ final class Outbound {
       Text first = textOf(group.getFirst());
       boolean queriesNext = first != null && first.traits().isData && first.traits().keepsMeanings;
       note(new Note.Replay(FramedMessage.fromText(state.handOver(queriesNext)), state.status));
-      expectsTransaction = true;
+      outlook.expect(true);
     }
     if ((state.hasMetQuery || (state.status == 'I' && state.statementsRun > 0))
         && group.stream().map(this::textOf).anyMatch(it -> it != null && !it.traits().isData)) {
@@ -262,7 +268,8 @@ final class Outbound {
     if (portal.cursor().position() > 0) {
       bytes.raw(portal.skipSent(name).bytes());
       awaited.add(
-          'E', new Sent(null, null, Sent.SKIPPED, expectsTransaction, List.of(), null, true));
+          'E',
+          new Sent(null, null, Sent.SKIPPED, outlook.isInTransaction(), List.of(), null, true));
     }
     // A portal of no known statement would count as writing anything, and as committing.
     portals.put(name, namespace.create("", portal.text()));
@@ -299,7 +306,7 @@ final class Outbound {
         && (request.text().traits().commits || request.text().traits().mayHideStatements)) {
       return true;
     }
-    return Awaited.endsGroup(request.type) && (!expectsTransaction || mayRunAlone);
+    return Awaited.endsGroup(request.type) && (!outlook.isInTransaction() || outlook.mayRunAlone());
   }
 
   /** The text that a message parses or binds. */
@@ -337,13 +344,14 @@ final class Outbound {
         Text call = new Text("call", null);
         Consumer<FramedMessage> onReply = saves.onRun(request, call, null, null, this::note);
         bytes.raw(request.message.bytes());
-        awaited.add('F', new Sent(call, null, "", expectsTransaction, List.of(), onReply, false));
+        awaited.add(
+            'F', new Sent(call, null, "", outlook.isInTransaction(), List.of(), onReply, false));
       }
       case 'S' -> pass(request, null, List.of());
       case 'd' -> bytes.raw(copyData(request.message).bytes());
       default -> bytes.raw(request.message.bytes());
     }
-    if (Awaited.endsGroup(request.type) && !expectsTransaction && !mayRunAlone) {
+    if (Awaited.endsGroup(request.type) && !outlook.isInTransaction() && !outlook.mayRunAlone()) {
       snapshot.onEnd();
     }
   }
@@ -359,7 +367,8 @@ final class Outbound {
   private void pass(
       WaitingMessage request, @Nullable Text text, List<RoutedNamespace.Change> changes) {
     bytes.raw(request.message.bytes());
-    awaited.add(request.type, new Sent(text, null, "", expectsTransaction, changes, null, false));
+    awaited.add(
+        request.type, new Sent(text, null, "", outlook.isInTransaction(), changes, null, false));
   }
 
   private void query(WaitingMessage request, PassReason why, State state) {
@@ -406,7 +415,7 @@ final class Outbound {
     }
     statement.wasSent = true;
     note(new Note.Prepare(statement.id, statement.parse().bytes(), Use.ASKED, 0));
-    awaited.add('P', new Sent(null, null, "", expectsTransaction, changes, null, false));
+    awaited.add('P', new Sent(null, null, "", outlook.isInTransaction(), changes, null, false));
     if (keepsResultType(request) && !described.contains(statement.name)) {
       sendUnseen(List.of(FramedMessage.about('D', 'S', statement.name)), statement);
     }
@@ -456,7 +465,13 @@ final class Outbound {
     awaited.add(
         'D',
         new Sent(
-            null, matters ? statement : null, subject, expectsTransaction, List.of(), null, false));
+            null,
+            matters ? statement : null,
+            subject,
+            outlook.isInTransaction(),
+            List.of(),
+            null,
+            false));
   }
 
   private void execute(WaitingMessage request, PassReason why, State state) {
@@ -468,8 +483,7 @@ final class Outbound {
       runUnseen(veto.sql());
     }
     if (statement == null) {
-      // The portal may be a forgotten one of a COMMIT.
-      mayRunAlone = true;
+      outlook.onRun(null);
       var _ = saves.onRun(request, text, null, null, this::note);
       pass(request, text, List.of());
       return;
@@ -583,7 +597,8 @@ final class Outbound {
   private void sendUnseen(FramedMessage message, @Nullable RoutedStatement described) {
     bytes.raw(message.bytes());
     awaited.add(
-        message.type(), new Sent(null, described, "", expectsTransaction, List.of(), null, true));
+        message.type(),
+        new Sent(null, described, "", outlook.isInTransaction(), List.of(), null, true));
   }
 
   @Nullable RoutedStatement statementOf(String portal) {
@@ -607,7 +622,7 @@ final class Outbound {
           }
         };
     onReply = onReply.andThen(signals.onRun());
-    return new Sent(text, null, text.sql, expectsTransaction, changes, onReply, false);
+    return new Sent(text, null, text.sql, outlook.isInTransaction(), changes, onReply, false);
   }
 
   private void close(WaitingMessage request) {
@@ -624,10 +639,7 @@ final class Outbound {
   /** Readies the prepared statements that a text names, and gives what it does to them. */
   private List<RoutedNamespace.Change> prepareFor(Text text) {
     Traits traits = text.traits();
-    expectsTransaction = traits.leavesOpen(expectsTransaction);
-    hasBegunInGroup |= traits.leavesOpen(false);
-    hasBegun |= hasBegunInGroup;
-    mayRunAlone |= traits.mayHideStatements || (hasBegun && !hasBegunInGroup && !traits.isInert);
+    outlook.onRun(traits);
     namespace.hasPreparedBySql |= traits.prepares;
     ensureExecuted(text);
 
@@ -712,7 +724,7 @@ final class Outbound {
 
   private void foresee(Text text) {
     boolean setsStaleness = ownChanges.setsStaleness(text);
-    ownSettings.hasStaleness |= setsStaleness;
+    ownSettings.onRun(setsStaleness);
     if (text.traits().copies() || setsStaleness) {
       note(new Note.Foresee(text.traits().copies(), setsStaleness));
     }

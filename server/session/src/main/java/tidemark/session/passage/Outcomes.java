@@ -12,7 +12,7 @@ import tidemark.session.text.Text;
  */
 final class Outcomes {
   private final Awaited<Outbound.Sent> awaited;
-  private final Outbound outbound;
+  private final Outlook outlook;
   private final Settlement settlement;
   private final ReplyBuffer replies;
 
@@ -23,12 +23,9 @@ final class Outcomes {
   private boolean isUncommitted;
 
   Outcomes(
-      Awaited<Outbound.Sent> awaited,
-      Outbound outbound,
-      Settlement settlement,
-      ReplyBuffer replies) {
+      Awaited<Outbound.Sent> awaited, Outlook outlook, Settlement settlement, ReplyBuffer replies) {
     this.awaited = awaited;
-    this.outbound = outbound;
+    this.outlook = outlook;
     this.settlement = settlement;
     this.replies = replies;
   }
@@ -53,20 +50,19 @@ final class Outcomes {
 
   /**
    * @param wasOpen false if nothing has left the node
-   * @param isInGroup whether the end of the last group has yet to be sent
    */
-  Loss ofLoss(boolean wasOpen, Hold hold, boolean isInGroup) {
-    return Loss.of(wasOpen, settlement.hasConfirmedState() ? Hold.PIN : hold, stake(isInGroup));
+  Loss ofLoss(boolean wasOpen, Hold hold) {
+    return Loss.of(wasOpen, settlement.hasConfirmedState() ? Hold.PIN : hold, stake());
   }
 
   /** The error with which a session ends for any other reason. */
-  SqlException ofEnd(SqlException reason, boolean isInGroup) {
-    return !isUncommitted && stake(isInGroup) == Loss.Stake.COMMIT
+  SqlException ofEnd(SqlException reason) {
+    return !isUncommitted && stake() == Loss.Stake.COMMIT
         ? Loss.inDoubt(reason.getMessage())
         : reason;
   }
 
-  private Loss.Stake stake(boolean isInGroup) {
+  private Loss.Stake stake() {
     if (replies.holdsCommit()) {
       return Loss.Stake.COMMIT;
     }
@@ -78,12 +74,12 @@ final class Outcomes {
       hasWritten |= writes;
       holdsWrites = writes || (holdsWrites && !sent.onlyRollsBack());
       // An error may have had PostgreSQL skip the rollback, and a savepoint have mended that.
-      if ((sent.mayCommit() || outbound.mayRunAlone)
+      if ((sent.mayCommit() || outlook.mayRunAlone())
           && (holdsWrites || (hasWritten && sent.commits()))) {
         return Loss.Stake.COMMIT;
       }
     }
-    if (holdsWrites && isInGroup) {
+    if (holdsWrites && outlook.isInGroup()) {
       return Loss.Stake.COMMIT;
     }
     return hasWritten ? Loss.Stake.WRITES : Loss.Stake.READS;

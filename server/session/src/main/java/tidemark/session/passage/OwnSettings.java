@@ -42,10 +42,22 @@ final class OwnSettings {
   private State.Staleness lasting = State.Staleness.DEFAULT;
 
   /** Whether a statement that was sent has set the staleness bound, which PostgreSQL then keeps. */
-  boolean hasStaleness;
+  private boolean hasStaleness;
 
   OwnSettings(Supplier<ServerHistory> bearings) {
     this.bearings = bearings;
+  }
+
+  boolean hasStaleness() {
+    return hasStaleness;
+  }
+
+  void onNewTransaction() {
+    hasStaleness = false;
+  }
+
+  void onRun(boolean setsStaleness) {
+    hasStaleness |= setsStaleness;
   }
 
   /**

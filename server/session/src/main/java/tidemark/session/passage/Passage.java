@@ -30,9 +30,9 @@ import tidemark.session.wire.Output;
  * PostgreSQL holds something of the session's, so an idle session costs home nothing and outlives
  * any home node.
  *
- * <p>Its state is that of its {@link Hold}, its {@link HomeStream}, the client's {@link Interest}
- * and the {@link GroupProgress} of the group at hand. Each of those gives its moves. {@link
- * Dispatch} sends the requests, and {@link Inbound} takes the replies.
+ * <p>Its state is that of its {@link Hold}, its {@link HomeStream}, its {@link Outlook}, the
+ * client's {@link Interest} and the {@link GroupProgress} of the group at hand. Each of those gives
+ * its moves. {@link Dispatch} sends the requests, and {@link Inbound} takes the replies.
  */
 public final class Passage {
   /** Nearer than this, PostgreSQL answers sooner than the log brings a token. */
@@ -57,6 +57,7 @@ public final class Passage {
   private final Awaited<Outbound.Sent> awaited =
       new Awaited<>(failed -> settleChanges(failed, false), this::withdrawChanges);
   private final Outbound outbound;
+  private final Outlook outlook;
   private final Recorder recorder;
   private final Settlement settlement;
   private final Outcomes outcomes;
@@ -84,13 +85,9 @@ public final class Passage {
 
   private Interest interest = Interest.IDLE;
 
-  /** What the pipe was opened for. A read that fell back ceases to count so at any write. */
-  Note.Need need = Note.Need.WRITE;
-
   private @Nullable CatchUp catchUp;
 
-  boolean isInGroup;
-  boolean hasTemporaries;
+  private boolean hasTemporaries;
   private boolean hasTemporarySchema;
   private boolean owesToken;
 
@@ -113,10 +110,11 @@ public final class Passage {
             new OwnSettings(client.routing.uplink::bearings),
             signals,
             saves);
-    outcomes = new Outcomes(awaited, outbound, settlement, replies);
+    outlook = outbound.outlook;
+    outcomes = new Outcomes(awaited, outlook, settlement, replies);
     descriptions = new Descriptions(client.routing);
     trips = new Trips(client.routing, outbound, awaited);
-    dispatch = new Dispatch(this, client, awaited, outbound, recorder, settlement);
+    dispatch = new Dispatch(this, client, outbound, recorder, settlement);
     inbound = new Inbound(this, client, awaited, outbound, recorder, settlement);
     session = client.routing.random.nextLong();
   }
@@ -156,7 +154,7 @@ public final class Passage {
 
   /** Whether PostgreSQL has yet to answer, or to be sent the end of a group. */
   public boolean isBusy() {
-    return isInGroup || !awaited.isEmpty();
+    return isInGroup() || !awaited.isEmpty();
   }
 
   /** Whether a whole group has yet to be answered. */
@@ -165,12 +163,12 @@ public final class Passage {
   }
 
   public boolean isInGroup() {
-    return isInGroup;
+    return outlook.isInGroup();
   }
 
   /** Whether only PostgreSQL knows the staleness bound of the open transaction. */
   public boolean hasStaleness() {
-    return isInTransaction() && outbound.ownSettings.hasStaleness;
+    return isInTransaction() && outbound.ownSettings.hasStaleness();
   }
 
   public boolean isInTransaction() {
@@ -178,7 +176,7 @@ public final class Passage {
   }
 
   public boolean expectsTransaction() {
-    return outbound.expectsTransaction;
+    return outlook.isInTransaction();
   }
 
   /** Whether the client has bound it in the transaction that PostgreSQL holds. */
@@ -213,7 +211,7 @@ public final class Passage {
   }
 
   public boolean isInMessage() {
-    return inbound.answering.isInMessage();
+    return inbound.answering().isInMessage();
   }
 
   public boolean isFull() {
@@ -276,7 +274,7 @@ public final class Passage {
       settlement.presumptions.clear();
       outbound.snapshot.begin(state, hasTemporaries);
       settlement.ownChanges.onNewTransaction();
-      outbound.ownSettings.hasStaleness = false;
+      outbound.ownSettings.onNewTransaction();
       recorder.begin(state, !isFallback && !hasTemporaries);
 
       transaction.begin(state, client.routing.leastTripNanos > FAR_NANOS && !hasTemporaries);
@@ -291,18 +289,18 @@ public final class Passage {
     dispatch.takeOwnChanges(requests, state);
     transaction.onNews(null);
     long token = dispatch.onlyReads(requests) ? settlement.ownChanges.expectedToken() : 0;
-    outbound.doubtedToken = toHome == null ? 0 : token;
+    outbound.foresee(requests, toHome == null ? 0 : token);
     if (toHome == null) {
       hold = hold.after(Hold.Event.OPENED);
       outcomes.onNewPipe();
-      need = dispatch.needOf(requests, isFallback || why.awaitsCopy());
+      Note.Need need = dispatch.onNewPipe(requests, isFallback || why.awaitsCopy());
       toHome =
           new HomeStream(
               client.wake,
               listener ->
                   client.routing.uplink.open(
                       client.routing.loop, patienceNanos, client.admission, need, listener));
-      outbound.note(opening(token));
+      outbound.note(opening(need, token));
       if (client.admission.isProvisional()) {
         outbound.note(new Note.Provisional());
       }
@@ -322,7 +320,7 @@ public final class Passage {
     toHome.pipe.write(outbound.take());
   }
 
-  private Note.Open opening(long token) {
+  private Note.Open opening(Note.Need need, long token) {
     State state = client.state;
     return new Note.Open(
         client.admission.login(),
@@ -337,10 +335,6 @@ public final class Passage {
         token,
         state.settings.nanosOf("statement_timeout"),
         client.ageNanos());
-  }
-
-  boolean hasFallenBack() {
-    return need == Note.Need.FALLBACK;
   }
 
   /** Gives false if PostgreSQL is running nothing that the client can be waiting for. */
@@ -388,7 +382,7 @@ public final class Passage {
       return false;
     }
     if (catchUp != null
-        && hasFallenBack()
+        && dispatch.hasFallenBack()
         && !catchUp.isOver(
             client.routing.backend.sight(0, State.Staleness.DEFAULT.limitNanos()),
             client.routing.nowNanos())) {
@@ -451,7 +445,7 @@ public final class Passage {
         if (!outbound.snapshot.keepsToken() || isTokenShort(client.state)) {
           settlement.ownChanges.onIssued(seen.token());
           outbound.snapshot.own.onFloor(seen.floorTs());
-          inbound.answering.hasToken = true;
+          inbound.answering().hasToken = true;
         }
       }
       case Note.Objection objection -> answer(objection);
@@ -459,7 +453,7 @@ public final class Passage {
       case Note.Touched touched -> saves.onTouched(touched);
       case Note.SyncIgnored _ -> {
         awaited.forgetFirstSync();
-        isInGroup |= !owesReady();
+        outlook.reopenGroupIf(!owesReady());
       }
       case Note.Refused refused -> onRefused(refused, out);
       case Note.Ended ended -> {
@@ -481,13 +475,16 @@ public final class Passage {
     hold = hold.after(settled.isPinned() ? Hold.Event.PINNED : Hold.Event.UNPINNED);
     hasTemporaries = settled.hasTemporaries();
     hasTemporarySchema |= settled.hasTemporarySchema();
-    inbound.answering.hasToken |= settled.token() != 0;
+    inbound.answering().hasToken |= settled.token() != 0;
     session = settled.session();
     hidden = settled.hidden();
     owesToken &= settled.token() == 0;
-    need = settled.doings().mayHaveWritten() ? Note.Need.WRITE : need;
-    catchUp = hasFallenBack() ? new CatchUp(settled.token(), sentNanos, patienceNanos) : null;
-    if (hasFallenBack()) {
+    if (settled.doings().mayHaveWritten()) {
+      dispatch.onWritten();
+    }
+    catchUp =
+        dispatch.hasFallenBack() ? new CatchUp(settled.token(), sentNanos, patienceNanos) : null;
+    if (dispatch.hasFallenBack()) {
       Routing routing = client.routing;
       routing.uplink.throttle.onAnswer(routing.nowNanos() - sentNanos - routing.leastTripNanos);
     }
@@ -497,7 +494,7 @@ public final class Passage {
     if (last != null && last.remark().text() != null) {
       settlement.noteRun(last.remark().text());
     }
-    settlement.settle(settled, outbound.ownSettings.hasStaleness, out);
+    settlement.settle(settled, outbound.ownSettings.hasStaleness(), out);
   }
 
   void onReady(char status, Output out) {
@@ -512,9 +509,7 @@ public final class Passage {
     if (status == 'I') {
       state.portals = null;
     } else if (status == 'E') {
-      state.portals =
-          Portals.withLost(
-              outbound.hasSentSavepoints ? null : state.portals, outbound.earlierPortals);
+      state.portals = outbound.portalsAfterError(state);
     }
     hold = hold.after(status == 'I' ? Hold.Event.READY_OUTSIDE : Hold.Event.READY_INSIDE);
     interest = interest.afterGroup();
@@ -527,15 +522,14 @@ public final class Passage {
       saves.onIdle();
     }
     news = null;
-    if (inbound.answering.hasToken && !isBusy()) {
+    if (inbound.answering().hasToken && !isBusy()) {
       outbound.ownSettings.onCovered(state);
     }
-    inbound.answering = new GroupProgress();
+    inbound.onGroupEnd();
     client.reporter.ready(state, out);
     replies.flush();
     if (!isBusy()) {
-      outbound.expectsTransaction = isInTransaction();
-      outbound.onAnswered();
+      outbound.onAnswered(isInTransaction());
       if (toHome != null) {
         toHome.pipe.onAnswered();
       }
@@ -575,7 +569,7 @@ public final class Passage {
 
   /** What the client is told if its session ends now, for this reason. */
   public SqlException explain(SqlException reason) {
-    return isBusy() ? outcomes.ofEnd(reason, isInGroup) : reason;
+    return isBusy() ? outcomes.ofEnd(reason) : reason;
   }
 
   private void onRefused(Note.Refused refusal, Output out) {
@@ -592,10 +586,10 @@ public final class Passage {
   }
 
   void onFailure(boolean wasOpen, Output out) {
-    Loss loss = outcomes.ofLoss(wasOpen, hold, isInGroup);
+    Loss loss = outcomes.ofLoss(wasOpen, hold);
     owesToken |= wasOpen;
     replies.dropResults();
-    if (inbound.answering.isInMessage()) {
+    if (inbound.answering().isInMessage()) {
       client.end(null);
     } else if (loss.endsSession()) {
       client.reporter.reportLabels(client.state, out);
@@ -617,10 +611,7 @@ public final class Passage {
     client.onGivingUp();
     recorder.drop();
     trips.onFailed();
-    if (outbound.beforeHandOver != null) {
-      state.takeBack(outbound.beforeHandOver);
-      outbound.beforeHandOver = null;
-    }
+    outbound.onLost(state);
     if (error.is(SqlState.OVERLOADED) || error.is(SqlState.READ_REFUSED)) {
       awaited.remarks().stream()
           .filter(sent -> sent.text() != null && sent.text().kind() == Kind.READ)
@@ -631,33 +622,31 @@ public final class Passage {
         awaited.forgetFirst();
         continue;
       }
-      if (!inbound.answering.hasFailed()) {
-        inbound.answering.fail();
+      if (!inbound.answering().hasFailed()) {
+        inbound.answering().fail();
         out.error(error);
       }
       awaited.onReply(first.endsGroup() ? 'Z' : 'E');
       if (first.endsGroup()) {
         settleChanges(first, false);
-        inbound.answering = new GroupProgress();
+        inbound.onGroupEnd();
         leaveFailed(first.remark().leavesOpen());
         client.reporter.ready(state, out);
       }
     }
-    if (isInGroup) {
-      if (!inbound.answering.hasFailed()) {
+    if (isInGroup()) {
+      if (!inbound.answering().hasFailed()) {
         out.error(error);
       }
-      leaveFailed(outbound.expectsTransaction);
+      leaveFailed(outlook.isInTransaction());
       state.skipsToSync = true;
     }
     awaited.clear();
-    isInGroup = false;
-    inbound.answering = new GroupProgress();
+    outlook.clear();
+    inbound.onGroupEnd();
     interest = interest.afterGroup();
     news = null;
     settlement.clear();
-    outbound.expectsTransaction = false;
-    outbound.earlierPortals.clear();
   }
 
   /** What the client takes for a transaction must not go on without one. */

@@ -136,7 +136,7 @@ final class Trips {
 
   private Cause causeOf(Text text, Cause ofReads) {
     return switch (text.kind()) {
-      case WRITE -> outbound.expectsTransaction ? Cause.WRITE_IN_TRANSACTION : Cause.WRITE;
+      case WRITE -> outbound.outlook.isInTransaction() ? Cause.WRITE_IN_TRANSACTION : Cause.WRITE;
       case READ -> ofReads;
       case OTHER, LOGIN -> text.traits().endsTransaction ? Cause.COMMIT : Cause.OTHER;
     };
