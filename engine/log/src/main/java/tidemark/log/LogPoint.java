@@ -141,7 +141,15 @@ public final class LogPoint {
     return part.covers().stream().anyMatch(cover -> cover.stream().allMatch(isUntouched));
   }
 
-  /** Those of a read's ranges in which something may have changed after a timestamp. */
+  /** False if the node has joined the log since a timestamp, and so has skipped some changes. */
+  public boolean reachesBackTo(long ts) {
+    return log.firstTs <= ts;
+  }
+
+  /**
+   * Those of a read's ranges in which something may have changed after a timestamp that the log
+   * {@linkplain #reachesBackTo reaches back to}.
+   */
   public List<Scanned> suspectsAmong(List<Scanned> ranges, long afterTs) {
     if (lastChangeTs <= afterTs) {
       return List.of();

@@ -60,6 +60,10 @@ public final class RecentChanges {
   final ChangeArena arena;
   final ChainHeads groups;
   final Suspects suspects;
+
+  /** It has had every change since this, though it may have forgotten what they were. */
+  final long firstTs;
+
   private final long arenaBytes;
   private final Map<Integer, IndexLog> indexes = new ConcurrentHashMap<>();
 
@@ -91,6 +95,7 @@ public final class RecentChanges {
   }
 
   private RecentChanges(long startTs, long budgetBytes, long watchBytes) {
+    this.firstTs = startTs;
     this.startTs = startTs;
     this.closedTs = startTs;
     int groupCount = Integer.highestOneBit(Math.clamp(budgetBytes / 128, 16, 1 << 20));

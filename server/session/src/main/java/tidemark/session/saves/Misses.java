@@ -97,7 +97,7 @@ final class Misses {
    * @param throughTs a position from after the read came, which the log has reached
    */
   static @Nullable Misses of(SiteRead read, LogSight sight, long throughTs) {
-    if (!sight.history().equals(read.history())) {
+    if (!sight.history().equals(read.history()) || !sight.point().reachesBackTo(read.throughTs())) {
       return ofAnything(read, throughTs);
     }
     boolean isMigrated = sight.mayHaveSchemaChange(read.throughTs(), throughTs);
