@@ -18,6 +18,7 @@ import tidemark.builtin.session.Sessions;
 import tidemark.cache.CacheNode;
 import tidemark.cache.fetch.CacheSettings;
 import tidemark.core.Metrics;
+import tidemark.feed.FeedLimits;
 import tidemark.feed.FeedServer;
 import tidemark.feed.SiteFeed;
 import tidemark.frontend.clients.Clients;
@@ -75,6 +76,11 @@ final class Deployment {
 
   private static final StoreLimits STORE =
       new StoreLimits(600, 2_000, 256 << 10, 64 << 20, 300_000_000, 512 << 20);
+
+  // A site that is away for some seconds then finds the log gone, and has to join it again.
+  private static final StoreLimits SHORT_STORE =
+      new StoreLimits(600, 2_000, 256 << 10, 64 << 20, 1_000_000, 512 << 20);
+  private static final FeedLimits SHORT_FEED = new FeedLimits(2 << 10, 16 << 20, 48 << 20, 2 << 20);
 
   /** One life of a node that takes clients. */
   static final class Door {
@@ -206,13 +212,20 @@ final class Deployment {
                           postgres, node, setup.streamLimits(), mirror.slot().streamName(intake)));
 
           Environment environment = Environment.on(node, node::wallMicros, world.newRandom());
+          StoreLimits store = setup.hasTinyLimits() ? SHORT_STORE : STORE;
           Replica replica =
               mirrors.start(
                   node,
                   mirror.slot(),
                   upstream,
-                  located -> new Replica(node.self().name(), environment, STORE, metrics, located));
-          FeedServer feed = new FeedServer(node, node, replica, metrics);
+                  located -> new Replica(node.self().name(), environment, store, metrics, located));
+          FeedServer feed =
+              new FeedServer(
+                  node,
+                  node,
+                  replica,
+                  metrics,
+                  setup.hasTinyLimits() ? SHORT_FEED : FeedLimits.DEFAULT);
           mirror.sendEarlyTo(feed.earlyOutlet());
           var _ = new HomeServer(node, node, replica, metrics, HomeLimits.DEFAULT, feed::hurry);
           var _ =

@@ -64,7 +64,7 @@ public final class RoutedRun {
             diary,
             new FaultMark(),
             setup.clients() > setup.poolSize(),
-            setup.streamLimits().tableRows() < Contents.KEYS,
+            setup.hasTinyLimits(),
             new LongWaits(deployment.metrics, diary));
   }
 

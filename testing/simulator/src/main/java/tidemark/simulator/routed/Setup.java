@@ -5,6 +5,7 @@ import static tidemark.core.Scheduler.SECONDS;
 
 import java.util.random.RandomGenerator;
 import tidemark.postgres.stream.StreamLimits;
+import tidemark.simulator.postgres.Contents;
 import tidemark.simulator.postgres.Postgres;
 
 /**
@@ -56,6 +57,11 @@ record Setup(
         faultGapNanos,
         durationNanos,
         0);
+  }
+
+  /** Whether a commit of a few rows is a bulk change, and home keeps its log for only a moment. */
+  boolean hasTinyLimits() {
+    return streamLimits.tableRows() < Contents.KEYS;
   }
 
   static Setup random(RandomGenerator random) {
