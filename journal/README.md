@@ -80,6 +80,7 @@ model, which had not written the code in question.
 - [Naming a row's first commit within a seal](first-commit-in-a-seal.md)
 - [Judging the check of stale saves by its rule](judging-stale-saves.md), and [closing the ways past
   it](closing-the-stale-save-check.md)
+- [The simulator's lost updates, and a planted bug that was none](the-simulators-lost-updates.md)
 - [One connection for both kinds of database](one-connection.md)
 - [Judging a transaction by the catalog](judging-by-the-catalog.md)
 - [Pinning the sessions that run unread code](pinning-unread-code.md)

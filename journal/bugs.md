@@ -197,6 +197,7 @@ among [the known issues](../docs/known-issues.md).
 - [A restarted home went back to the primary that it had left](bug-failover-forgotten.md)
 - [A restore on a new machine left a folder that the node could not reach](bug-restore-left-a-closed-parent.md)
 - [A restore through Tidemark kept tables out of the sites for an hour](bug-restore-held-the-mirror-back.md)
+- [A retry failed while its table was out of the site](bug-retry-while-a-table-is-copied.md)
 - [A retry that had read again got a second `40001`](bug-retry-refused-again.md)
 - [A retry that read and wrote in one pipeline kept failing](bug-pipelined-retry-kept-failing.md)
 - [A retry that sought its row by a unique column failed for 10 s](bug-retry-by-a-unique-column.md)
@@ -247,6 +248,8 @@ among [the known issues](../docs/known-issues.md).
 - [A slower request put an older token back in the cookie](bug-slow-response-lowers-the-cookie.md)
 - [A stale outer join, or an empty read by an expression, let a duplicate in](bug-rows-that-were-not-there.md)
 - [A stale read made an ORM drop a save, or make a duplicate](bug-stale-read-decided-a-write.md)
+- [A stale row could be saved once its partition was detached](bug-save-to-a-detached-partition.md)
+- [A stale save passed after its cache had skipped part of the log](bug-save-after-a-skipped-log.md)
 - [A stale value passed in another spelling, and a batch passed after one refusal](bug-first-copy-in-another-spelling.md)
 - [A stall of a second or two got reads refused](bug-short-stall-refused-reads.md)
 - [A standby counted as dead between two of the watch's connections](bug-standby-between-connections.md)
@@ -457,6 +460,7 @@ among [the known issues](../docs/known-issues.md).
 - [The built-in database started on earlier copies of its folders, and said nothing](bug-set-back-disks.md)
 - [The built-in database started writes that their sites had given up](bug-late-write-in-the-built-in-database.md)
 - [The check of overwrites let through what it did not recognise](bug-writes-that-were-not-recognised.md)
+- [The cache's own migration hid one that a read had missed](bug-migration-hidden-by-the-caches-own.md)
 - [The check of stale reads slowed sessions that never wrote, and sent reads home](bug-busy-reads-were-slow.md)
 - [The checker allowed 15 s and reported 5](bug-checker-allowed-late-answers.md)
 - [The checker placed every commit wrongly once bare positions had become safe](bug-checker-took-a-bare-position.md)

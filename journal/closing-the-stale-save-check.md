@@ -95,6 +95,9 @@ with one look at the log is the next thing to try.
 
 ## What is left, and what failed
 
+The first two have since been fixed: [the partition](bug-save-to-a-detached-partition.md), and [the
+migration](bug-migration-hidden-by-the-caches-own.md).
+
 - **A detached partition.** A mark would have to name the partition that held its row, and the log has only roots. Home
   could list them, but only before the detaching, when no write has asked it yet. We found no way, and built none.
 - **A migration beside one of the cache's own.** We hoped that counting from the seal before would make the cache's note of
