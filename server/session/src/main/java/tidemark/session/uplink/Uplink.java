@@ -26,6 +26,9 @@ public final class Uplink {
   /** More reads do not wait for a home that is silent, lest they fill the application's pool. */
   private static final int MAX_UNOPENED = 32;
 
+  /** With so long between two looks at the tunnel, it is this node that has not been listening. */
+  private static final long STALL_NANOS = SiteEnd.DOUBT_NANOS / 2;
+
   /** What a node knows about its database. */
   public enum Mode {
     /** It has not heard from home yet. */
@@ -47,6 +50,8 @@ public final class Uplink {
   private volatile int unopenedCount;
   private volatile Mode mode;
   private volatile boolean isReachable;
+  private volatile long lookedNanos;
+  private volatile long wakingUntilNanos = Long.MIN_VALUE;
 
   /**
    * Call it on the scheduler's thread, where it also asks the suppliers.
@@ -105,9 +110,22 @@ public final class Uplink {
   /** Whether a read that would fall back now had better wait for its site. */
   public boolean holdsBack(LoginShare session) {
     long nowNanos = nowNanos();
-    return isReachable
-        && (throttle.holdsBack(nowNanos)
-            || (session.crowds(/* fallsBack= */ true, nowNanos) && throttle.covers(nowNanos)));
+    return isWaking(nowNanos)
+        || (isReachable
+            && (throttle.holdsBack(nowNanos)
+                || (session.crowds(/* fallsBack= */ true, nowNanos) && throttle.covers(nowNanos))));
+  }
+
+  /**
+   * Whether this node has just stood still while home was answering. What it knows of home is then
+   * out of date, and a round trip will bring both that and the site's proofs.
+   */
+  private boolean isWaking(long nowNanos) {
+    return hasStalled(nowNanos) || nowNanos < wakingUntilNanos;
+  }
+
+  private boolean hasStalled(long nowNanos) {
+    return isReachable && nowNanos - lookedNanos > STALL_NANOS;
   }
 
   /** Opens a session's stream. If a read cannot be served now, the stream's only reply says so. */
@@ -138,7 +156,8 @@ public final class Uplink {
       return new SqlException(
           SqlState.OVERLOADED, "the statement was not run: PostgreSQL has no room for more reads");
     }
-    return need != Note.Need.WRITE && !isReachable && unopenedCount >= MAX_UNOPENED
+    boolean isHomeSilent = !isReachable && !isWaking(nowNanos());
+    return need != Note.Need.WRITE && isHomeSilent && unopenedCount >= MAX_UNOPENED
         ? new SqlException(SqlState.READ_REFUSED, "the statement was not run: home does not answer")
         : null;
   }
@@ -201,6 +220,11 @@ public final class Uplink {
   }
 
   private void noteReach() {
+    long nowNanos = nowNanos();
+    if (hasStalled(nowNanos)) {
+      wakingUntilNanos = nowNanos + SiteEnd.DOUBT_NANOS;
+    }
+    lookedNanos = nowNanos;
     isReachable = tunnel.isReachable();
   }
 
