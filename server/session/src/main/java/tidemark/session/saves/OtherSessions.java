@@ -58,7 +58,8 @@ final class OtherSessions {
       for (UpdateOutline outline : outlines.get()) {
         Target table = tableOf(outline);
         if (table != null && outline.namesKeyOf(table.table()) && !areKeysTold(table, writes)) {
-          all.add(new Replacement.OfColumns(table, outline.assigned()));
+          List<Write> own = writes.stream().filter(it -> it.target().oid() == table.oid()).toList();
+          all.add(new Replacement.OfColumns(table, outline.assigned(), own));
         }
       }
     }
@@ -103,7 +104,10 @@ final class OtherSessions {
     KeyedReads keyed = readsOf(update.table());
     return keyed == null
         ? Stream.empty()
-        : keyed.marksOf(update.key(), cameNanos).filter(it -> isUndone(it, id, update, cameNanos));
+        : keyed
+            .marksOf(update.key(), cameNanos)
+            .filter(update::mayChange)
+            .filter(it -> isUndone(it, id, update, cameNanos));
   }
 
   private boolean isUndone(Mark mark, long id, Replacement update, long cameNanos) {

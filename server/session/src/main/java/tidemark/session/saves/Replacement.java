@@ -1,5 +1,6 @@
 package tidemark.session.saves;
 
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.sql.catalog.Table;
@@ -13,6 +14,11 @@ sealed interface Replacement {
   /** Null if only PostgreSQL can say which rows it changes. */
   byte @Nullable [] key();
 
+  /** False only if its text keeps it from the row of a mark that its {@link #key} has found. */
+  default boolean mayChange(Mark mark) {
+    return true;
+  }
+
   /** Those of some columns to which it may give other values than a stored row has. */
   long replacedAmong(long columns, byte @Nullable [] row);
 
@@ -25,8 +31,17 @@ sealed interface Replacement {
     }
   }
 
-  /** Of any rows, in the columns with these names. */
-  record OfColumns(Target table, Set<String> names) implements Replacement {
+  /**
+   * Of rows that the site cannot list, in the columns with these names.
+   *
+   * @param writes its message's mutations of that table; none if its text does not tell them
+   */
+  record OfColumns(Target table, Set<String> names, List<Write> writes) implements Replacement {
+    @Override
+    public boolean mayChange(Mark mark) {
+      return writes.isEmpty() || writes.stream().anyMatch(write -> write.mayChange(mark));
+    }
+
     @Override
     public byte @Nullable [] key() {
       return null;

@@ -107,8 +107,7 @@ public final class ShownRows implements Reread {
     Table table = target.table();
     IntFunction<Field> fieldOf =
         position -> new Field(target.oid(), target.numbers().get(position));
-    long shown = target.columnsIfAll(name -> fields.contains(fieldOf.apply(table.position(name))));
-    if (mark.key() == null || (mark.missedAndShown() & ~shown) != 0) {
+    if (mark.key() == null) {
       return false;
     }
     List<Integer> places = new ArrayList<>();
@@ -120,8 +119,22 @@ public final class ShownRows implements Reread {
       }
       places.add(fields.indexOf(field));
     }
-    return rows.map(row -> places.stream().map(row::apply).toArray())
-        .filter(values -> Arrays.stream(values).noneMatch(Opaque.class::isInstance))
-        .anyMatch(values -> Arrays.equals(mark.key(), Keys.of(values)));
+    if (rows.noneMatch(row -> hasKey(row, places, mark.key()))) {
+      return false;
+    }
+    long shown = target.columnsIfAll(name -> fields.contains(fieldOf.apply(table.position(name))));
+    return (mark.missedAndShown() & ~shown) == 0;
+  }
+
+  private static boolean hasKey(
+      IntFunction<@Nullable Object> row, List<Integer> places, byte @Nullable [] key) {
+    @Nullable Object[] values = new Object[places.size()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = row.apply(places.get(i));
+      if (values[i] instanceof Opaque) {
+        return false;
+      }
+    }
+    return Arrays.equals(key, Keys.of(values));
   }
 }

@@ -120,14 +120,17 @@ public record SiteRead(
     if (isRepeat && mark.endsWithRepeat()) {
       return true;
     }
-    if (key == null || !(extent instanceof Extent.Run run) || !tables.contains(mark.table().id())) {
+    if (key == null || !(extent instanceof Extent.Run run) || !mayHaveRead(mark.table(), key)) {
       return false;
     }
     if (run.includes(mark)) {
       return true;
     }
-    Criteria criteria = Criteria.of(this);
     List<Scanned> ranges = extent.ranges();
+    if (ranges.stream().noneMatch(scanned -> holds(scanned.range(), mark, key, row))) {
+      return false;
+    }
+    Criteria criteria = Criteria.of(this);
     if (mark.missed().exists()
         && (run.rows().count() == 0
             || (mark.missedAndShown() & ~criteria.shownIn(mark.table())) != 0)) {
@@ -141,22 +144,51 @@ public record SiteRead(
     return ranges.stream().anyMatch(scanned -> shows(scanned, filters, mark, key, row));
   }
 
-  private boolean shows(
-      Scanned scanned, ScanFilters filters, Mark mark, byte[] key, byte @Nullable [] row) {
-    KeyRange range = scanned.range();
-    Table table = targets.catalog().tableOfIndex(range.indexId());
-    Index index = targets.catalog().index(range.indexId());
-    boolean exists = mark.missed().exists();
-    if (table == null
-        || index == null
-        || table.primaryKey().id() != mark.table().id()
-        || (exists && (mark.missedAndShown() & ~filters.columns(scanned.scan())) != 0)) {
+  /** A write asks this of each of its session's recent reads, and nearly all are of other rows. */
+  private boolean mayHaveRead(Targets.Target table, byte[] key) {
+    if (!tables.contains(table.id())) {
       return false;
     }
-    if (row == null || (!exists && isOneKey(range))) {
-      return isOneKey(range) && range.contains(key);
+    for (Scanned scanned : extent.ranges()) {
+      KeyRange range = scanned.range();
+      if (range.indexId() == table.id() ? range.contains(key) : isOf(table, range)) {
+        return true;
+      }
     }
-    return range.contains(table.key(index, row, 0, row.length))
-        && filters.mayKeep(scanned.scan(), row, 0, row.length);
+    // A large result comes without its ranges.
+    return extent.ranges().isEmpty();
+  }
+
+  private boolean isOf(Targets.Target target, KeyRange range) {
+    Table table = targets.catalog().tableOfIndex(range.indexId());
+    return table != null && table.primaryKey().id() == target.id();
+  }
+
+  /** Whether the marked row is sure to lie in a range, or to have lain there if it has gone. */
+  private boolean holds(KeyRange range, Mark mark, byte[] key, byte @Nullable [] row) {
+    Table table = targets.catalog().tableOfIndex(range.indexId());
+    Index index = targets.catalog().index(range.indexId());
+    if (table == null || index == null || !isOf(mark.table(), range)) {
+      return false;
+    }
+    return row == null || isSoughtInVain(range, mark)
+        ? isOneKey(range) && range.contains(key)
+        : range.contains(table.key(index, row, 0, row.length));
+  }
+
+  private boolean isSoughtInVain(KeyRange range, Mark mark) {
+    return !mark.missed().exists() && isOneKey(range);
+  }
+
+  private boolean shows(
+      Scanned scanned, ScanFilters filters, Mark mark, byte[] key, byte @Nullable [] row) {
+    if (!holds(scanned.range(), mark, key, row)
+        || (mark.missed().exists()
+            && (mark.missedAndShown() & ~filters.columns(scanned.scan())) != 0)) {
+      return false;
+    }
+    return row == null
+        || isSoughtInVain(scanned.range(), mark)
+        || filters.mayKeep(scanned.scan(), row, 0, row.length);
   }
 }

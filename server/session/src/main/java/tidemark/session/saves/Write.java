@@ -104,6 +104,13 @@ public record Write(
         : mark.ofRow(target, keys.getFirst());
   }
 
+  /** False only if it is sure to leave a marked row of its table alone. */
+  boolean mayChange(Mark mark) {
+    return mark.table().id() != target.id()
+        || !(mark.subject() instanceof Mark.Row row)
+        || mayChange(row);
+  }
+
   private boolean mayChange(Mark.Row row) {
     for (KeyRange range : reach) {
       if (range.indexId() == row.table() && range.contains(row.key())) {

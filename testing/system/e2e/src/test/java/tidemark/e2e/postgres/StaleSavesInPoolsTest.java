@@ -95,6 +95,7 @@ class StaleSavesInPoolsTest extends ShopTest {
         "UPDATE ONLY public.cart AS c SET %s = 1 WHERE c.id = %d RETURNING *",
         "UPDATE cart SET %s = 1, updated_at = CURRENT_TIMESTAMP(3) WHERE id = %d",
         "UPDATE cart SET %s = 1 WHERE id IN (3, %d)",
+        "UPDATE cart SET %s = 1 WHERE id >= %d AND id < 9",
         "UPDATE cart SET %s = 1 WHERE id IN (" + "77, ".repeat(40) + "%d)",
         "UPDATE cart SET %s = 1, owner = '" + "x".repeat(70_000) + "' WHERE id = %d",
         "UPDATE cart SET %s = 1 FROM (VALUES (%d)) AS given (key) WHERE id = key",
