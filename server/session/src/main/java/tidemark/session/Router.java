@@ -351,7 +351,8 @@ public final class Router extends RoutedSession {
       sharedTs = passage.keepsToken() ? 0 : admission.sharedToken().forAll(startNanos);
       state.raiseToken(sharedTs);
     }
-    boolean mayBeRepeated = waitingSinceNanos == 0 && isPlain();
+    // A Query's precedent also spares the reading of its words inside a transaction.
+    boolean mayBeRepeated = waitingSinceNanos == 0 && (isPlain() || inbox.has(0, 'Q'));
     heldNanos = 0;
     LocalRun run = newRun();
     try {

@@ -22,7 +22,7 @@ import tidemark.sql.Shape;
  * change its type.
  */
 public final class StatementScanner {
-  private enum Clause {
+  enum Clause {
     OTHER,
     SELECT_LIST,
     GROUP_BY,
@@ -31,7 +31,7 @@ public final class StatementScanner {
     TYPE_MODIFIER
   }
 
-  private record Literal(int start, int end, Clause clause, Object value) {}
+  record Literal(int start, int end, Clause clause, Object value) {}
 
   private static final String READS_SETTING = "current_setting(";
   private static final Long INTEGER_MIN_MAGNITUDE = 1L << 31;
@@ -119,20 +119,8 @@ public final class StatementScanner {
   public Shape lift(List<Object> values) {
     StringBuilder sql = new StringBuilder(end - start + 16);
     List<SqlType> types = new ArrayList<>(literals.size());
-    boolean groupsByLiteral = false;
     int copied = start;
-    for (Literal literal : literals) {
-      boolean stays =
-          switch (literal.clause) {
-            case OTHER -> false;
-            case SELECT_LIST -> matchesExpressions;
-            case HAVING -> groupsByLiteral;
-            case GROUP_BY, ORDER_BY, TYPE_MODIFIER -> true;
-          };
-      groupsByLiteral |= literal.clause == Clause.GROUP_BY;
-      if (stays || narrowsIfNegated(literal.value)) {
-        continue;
-      }
+    for (Literal literal : liftedLiterals()) {
       values.add(literal.value);
       types.add(Literals.typeOf(literal.value));
       sql.append(text, copied, literal.start).append(spaceIfWordAt(literal.start - 1));
@@ -142,7 +130,26 @@ public final class StatementScanner {
     return new Shape(sql.append(text, copied, end).toString(), types);
   }
 
-  private static boolean narrowsIfNegated(Object value) {
+  List<Literal> liftedLiterals() {
+    List<Literal> lifted = new ArrayList<>(literals.size());
+    boolean groupsByLiteral = false;
+    for (Literal literal : literals) {
+      boolean stays =
+          switch (literal.clause) {
+            case OTHER -> false;
+            case SELECT_LIST -> matchesExpressions;
+            case HAVING -> groupsByLiteral;
+            case GROUP_BY, ORDER_BY, TYPE_MODIFIER -> true;
+          };
+      groupsByLiteral |= literal.clause == Clause.GROUP_BY;
+      if (!stays && !narrowsIfNegated(literal.value)) {
+        lifted.add(literal);
+      }
+    }
+    return lifted;
+  }
+
+  static boolean narrowsIfNegated(Object value) {
     return value instanceof BigDecimal numeric
         ? numeric.compareTo(BIGINT_MIN_MAGNITUDE) == 0
         : value.equals(INTEGER_MIN_MAGNITUDE);

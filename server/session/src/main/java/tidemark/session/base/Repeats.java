@@ -15,7 +15,9 @@ import tidemark.passthrough.wire.Profile;
 import tidemark.session.queries.Kind;
 import tidemark.session.queries.Tally;
 import tidemark.session.requests.BindValues;
+import tidemark.session.requests.Fetch;
 import tidemark.session.requests.LoopShare;
+import tidemark.session.requests.Precedents;
 import tidemark.session.requests.RoutedStatement;
 import tidemark.session.requests.RoutedStatement.Precedent;
 import tidemark.session.requests.WaitingMessage;
@@ -36,12 +38,14 @@ import tidemark.session.wire.Output;
 import tidemark.session.wire.RowFormat;
 import tidemark.sql.Call;
 import tidemark.sql.catalog.Catalog;
+import tidemark.sql.plan.Parsed;
 
 /**
- * Answers the commonest group, {@linkplain Inbox#lengthOfCall calls} of prepared queries and a
- * Sync, straight from the bytes received. It never judges a statement. It only repeats what a run
- * has done under the very same settings and catalog, and only for a session at rest: one that has
- * no transaction, nothing queued and nothing in PostgreSQL.
+ * Answers the commonest groups straight from the bytes received: {@linkplain Inbox#lengthOfCall
+ * calls} of queries and a Sync, or a Query of one. It never judges a statement. It only repeats
+ * what a run has done under the same settings and catalog, and only for a session at rest: one that
+ * has no transaction, nothing queued and nothing in PostgreSQL. A prepared statement remembers that
+ * run itself, and the loop's {@link Precedents} do for the others.
  *
  * <p>A connection's objects have left the processor's cache by its next read, so it touches few of
  * them. It leaves a group to the session, untouched, unless it can answer all of it at once.
@@ -54,9 +58,20 @@ public final class Repeats {
   /** Later groups are left to the session, which takes turns with the loop's other clients. */
   private static final long MAX_NANOS = 300_000;
 
+  /** What a call runs. */
+  private sealed interface Subject {}
+
+  private record Prepared(String name) implements Subject {}
+
+  /** The unnamed statement, whose Parse is just before the call. */
+  private record Unnamed(Precedents.Entry precedent, Verdict verdict) implements Subject {}
+
+  /** The statement of a Query. */
+  private record Simple(Precedents.Entry precedent) implements Subject {}
+
   /** One call of a group. */
   private static final class Repeat implements Reply<ReadResult> {
-    final String name;
+    final Subject subject;
     final PlainQuery query;
     final Call call;
     final RowFormat format;
@@ -66,10 +81,11 @@ public final class Repeats {
 
     volatile boolean isGivenUp;
 
-    Repeat(String name, PlainQuery query, Call call, RowFormat format, boolean describes) {
-      this.name = name;
+    Repeat(
+        Subject subject, PlainQuery query, byte[] arguments, RowFormat format, boolean describes) {
+      this.subject = subject;
       this.query = query;
-      this.call = call;
+      call = new Call(query.shape(), arguments, query.zoneName(), 0);
       this.format = format;
       this.describes = describes;
     }
@@ -126,23 +142,48 @@ public final class Repeats {
 
   /** A run has just answered the group at the front from the site's rows, with no wait or error. */
   public void learn(Inbox<WaitingMessage> inbox) {
-    List<RoutedStatement> called = new ArrayList<>(0);
-    for (int index = 0, length; !inbox.has(index, 'S'); index += length) {
-      length = inbox.lengthOfCall(index);
-      RoutedStatement statement =
-          length == 0
-              ? null
-              : client.namespace.get(Objects.requireNonNull(inbox.peek(index)).statement);
-      if (statement == null || !isPlain(statement)) {
-        return;
-      }
-      called.add(statement);
+    if (inbox.has(0, 'Q')) {
+      learnUnprepared(inbox, 0, 0);
+      return;
     }
     PostgresSettings settings = client.state.settings;
-    if (settings.isolation.startsWith("read ")) {
-      for (RoutedStatement statement : called) {
-        statement.precedent = new Precedent(settings, null);
+    List<Runnable> lessons = new ArrayList<>(1);
+    boolean hasParsed = false;
+    for (int index = 0; !inbox.has(index, 'S'); ) {
+      int first = index;
+      int bind = inbox.has(first, 'P') ? first + 1 : first;
+      int end = bind + inbox.lengthOfCall(bind);
+      if (end == bind) {
+        return;
       }
+      String name = Objects.requireNonNull(inbox.peek(bind)).statement;
+      RoutedStatement statement = client.namespace.get(name);
+      if (bind > first) {
+        if (!name.isEmpty() || !Objects.requireNonNull(inbox.peek(first)).statement.isEmpty()) {
+          return;
+        }
+        hasParsed = true;
+        lessons.add(() -> learnUnprepared(inbox, first, end - 1));
+      } else if (statement != null && isPlain(statement) && !(hasParsed && name.isEmpty())) {
+        lessons.add(() -> statement.precedent = new Precedent(settings, null));
+      } else {
+        return;
+      }
+      index = end;
+    }
+    if (settings.isolation.startsWith("read ")) {
+      lessons.forEach(Runnable::run);
+    }
+  }
+
+  /** Takes the places of the message that has a text, and of the one that has run it. */
+  private void learnUnprepared(Inbox<WaitingMessage> inbox, int textIndex, int runIndex) {
+    Fetch<?> fetch = Objects.requireNonNull(inbox.peek(runIndex)).fetch(0);
+    if (loop instanceof Routing routing
+        && fetch != null
+        && fetch.basis instanceof Verdict verdict
+        && verdict.plain() != null) {
+      routing.precedents.learn(Objects.requireNonNull(inbox.peek(textIndex)), verdict);
     }
   }
 
@@ -200,41 +241,112 @@ public final class Repeats {
   private boolean bindGroup(Fields in, Catalog catalog, List<Repeat> group, int room) {
     try {
       do {
-        Repeat call = group.size() == room ? null : bind(in, catalog);
-        if (call == null) {
+        Repeat call = group.size() == room ? null : nextCall(in, group);
+        if (call == null
+            || call.query.catalogVersion() != catalog.version()
+            || mustWait(call.query)) {
           return false;
         }
         group.add(call);
-      } while (!skips(in, FramedMessage.SYNC));
+      } while (!(group.getLast().subject instanceof Simple) && !skips(in, FramedMessage.SYNC));
       return true;
     } catch (SqlException decidedByRun) {
       return false;
     }
   }
 
-  private @Nullable Repeat bind(Fields in, Catalog catalog) {
-    if (in.remaining() < FramedMessage.HEADER_BYTES || in.int8() != 'B') {
-      return null;
-    }
+  private @Nullable Repeat nextCall(Fields in, List<Repeat> earlier) {
+    return switch (in.remaining() < FramedMessage.HEADER_BYTES ? 0 : in.int8()) {
+      case 'B' -> bind(in, null, earlier);
+      case 'P' -> {
+        Unnamed parsed = parse(in);
+        yield parsed != null && in.remaining() >= FramedMessage.HEADER_BYTES && in.int8() == 'B'
+            ? bind(in, parsed, earlier)
+            : null;
+      }
+      case 'Q' -> earlier.isEmpty() ? query(in) : null;
+      default -> null;
+    };
+  }
+
+  /** Takes the message whose type has just been read, unless it is long or has not all come. */
+  private static @Nullable Fields body(Fields in, int maxBytes) {
     int length = in.int32() - Integer.BYTES;
-    if (length > Math.min(MAX_BIND_BYTES, in.remaining())) {
+    return length > Math.min(maxBytes, in.remaining())
+        ? null
+        : new Fields(in.array(), in.skip(length), in.position());
+  }
+
+  private @Nullable Repeat query(Fields in) {
+    Fields body = body(in, Precedents.MAX_BODY_BYTES);
+    Precedents.Entry precedent = candidateFor('Q', body);
+    Verdict verdict = verdictOf(precedent);
+    if (body == null || precedent == null || verdict == null) {
       return null;
     }
-    Fields bind = new Fields(in.array(), in.skip(length), in.position());
+    Parsed statement = precedent.statementIn(body);
+    if (statement == null) {
+      return null;
+    }
+    PlainQuery query = Objects.requireNonNull(verdict.plain());
+    byte[] arguments = verdict.served.arguments(statement, query.zone());
+    RowFormat format = loop.formats.of(query.columns(), Formats.TEXT, query.zone());
+    return new Repeat(new Simple(precedent), query, arguments, format, /* describes= */ true);
+  }
+
+  private @Nullable Unnamed parse(Fields in) {
+    Fields body = body(in, Precedents.MAX_BODY_BYTES);
+    Precedents.Entry precedent = candidateFor('P', body);
+    Verdict verdict = verdictOf(precedent);
+    return body != null && precedent != null && verdict != null && precedent.isParseOf(body)
+        ? new Unnamed(precedent, verdict)
+        : null;
+  }
+
+  private Precedents.@Nullable Entry candidateFor(char type, @Nullable Fields body) {
+    return body != null && loop instanceof Routing routing
+        ? routing.precedents.candidateFor(type, body)
+        : null;
+  }
+
+  /** Another session may have set the precedent, so this one's settings have to be as good. */
+  private @Nullable Verdict verdictOf(Precedents.@Nullable Entry precedent) {
+    PostgresSettings settings = state.settings;
+    return precedent != null
+            && loop instanceof Routing routing
+            && settings.readsAsWeDo
+            && settings.isolation.startsWith("read ")
+        ? precedent.verdictFor(settings.view(routing.verdicts))
+        : null;
+  }
+
+  /**
+   * @param parsed null unless a Parse is just before the Bind
+   */
+  private @Nullable Repeat bind(Fields in, @Nullable Unnamed parsed, List<Repeat> earlier) {
+    Fields bind = body(in, MAX_BIND_BYTES);
     boolean describes = skips(in, FramedMessage.DESCRIBE);
-    if (bind.int8() != 0 || !skips(in, FramedMessage.EXECUTE)) {
+    if (bind == null || bind.int8() != 0 || !skips(in, FramedMessage.EXECUTE)) {
       return null;
     }
     String name = bind.name(StandardCharsets.ISO_8859_1);
-    PlainQuery query = queryOf(name, describes);
-    if (query == null || query.catalogVersion() != catalog.version() || mustWait(query)) {
+    PlainQuery query;
+    if (parsed != null) {
+      query = name.isEmpty() ? parsed.verdict.plain() : null;
+    } else {
+      // The namespace has yet to learn of the group's own Parses.
+      boolean isReplaced =
+          name.isEmpty() && earlier.stream().anyMatch(each -> each.subject instanceof Unnamed);
+      query = isReplaced ? null : queryOf(name, describes);
+    }
+    if (query == null) {
       return null;
     }
     byte[] arguments = BindValues.read(bind, query.parameterTypes(), query.zone(), query.served());
     Formats formats = BindValues.resultFormats(bind, query.columns());
     RowFormat format = loop.formats.of(query.columns(), formats, query.zone());
-    Call call = new Call(query.shape(), arguments, query.zoneName(), 0);
-    return new Repeat(name, query, call, format, describes);
+    return new Repeat(
+        parsed != null ? parsed : new Prepared(name), query, arguments, format, describes);
   }
 
   private boolean mustWait(PlainQuery query) {
@@ -275,7 +387,7 @@ public final class Repeats {
   }
 
   private @Nullable PlainQuery queryOf(String name, boolean describes) {
-    int slot = name.hashCode() & (SLOTS - 1);
+    int slot = slotOf(name);
     int bit = 1 << slot;
     if ((filled & bit) == 0 || !name.equals(known[3 * slot])) {
       RoutedStatement statement = client.namespace.get(name);
@@ -318,9 +430,7 @@ public final class Repeats {
           || !RowFormat.isSmall(bytes)
           || each.format.hasBinaryNan(result.rows())) {
         each.isGivenUp = true;
-        // Its next call may well be as slow, and would be run twice.
-        Objects.requireNonNull(client.namespace.get(each.name)).precedent = null;
-        filled = 0;
+        forget(each.subject);
         return false;
       }
       state.raiseToken(result.label());
@@ -329,19 +439,48 @@ public final class Repeats {
     return true;
   }
 
+  /** Its next call may well be as slow, and would be run twice. */
+  private void forget(Subject subject) {
+    filled = 0;
+    switch (subject) {
+      case Prepared(String name) ->
+          Objects.requireNonNull(client.namespace.get(name)).precedent = null;
+      case Unnamed(Precedents.Entry precedent, Verdict _) -> precedent.forget();
+      case Simple(Precedents.Entry precedent) -> precedent.forget();
+    }
+  }
+
+  /** Leaves the unnamed statement as a run would. */
+  private void replaceUnnamed(Repeat call) {
+    RoutedStatement statement = null;
+    if (call.subject instanceof Unnamed(Precedents.Entry precedent, Verdict verdict)) {
+      precedent.text.wasPassedThrough = false;
+      statement = client.namespace.create("", precedent.text);
+      statement.literals = state.settings.literals();
+      statement.keep(verdict);
+      statement.resultType = call.describes ? verdict.resultType : 0;
+    }
+    client.namespace.changeHere("", statement);
+    filled &= ~(1 << slotOf(""));
+  }
+
+  private static int slotOf(String name) {
+    return name.hashCode() & (SLOTS - 1);
+  }
+
   private void write(List<Repeat> group, long startNanos, Output out) {
     for (Repeat each : group) {
       ReadResult result = Objects.requireNonNull(each.result);
       state.snapshot = result.label();
       state.answeredAt(result.source());
-      out.signal('2');
-      if (each.describes) {
-        each.format.describe(out);
-      }
-      reporter.reportLabels(state.snapshot, each.token, state.source, out);
+      writeHead(each, out);
       each.format.writeIfSmall(result.rows(), out);
       out.commandComplete("SELECT", result.rows().count());
       Tally tally = loop.tallies.of(each.query.shape().sql(), Kind.READ);
+      if (!(each.subject instanceof Prepared)) {
+        replaceUnnamed(each);
+        tally.sentBy(state.settings.view(((Routing) loop).verdicts).role.user());
+      }
       if (tally.wantsTime()) {
         tally.addHit(loop.nowNanos() - startNanos);
       } else {
@@ -349,5 +488,22 @@ public final class Repeats {
       }
     }
     reporter.ready(state, out);
+  }
+
+  /** What comes before a call's rows. */
+  private void writeHead(Repeat call, Output out) {
+    if (call.subject instanceof Simple) {
+      reporter.reportLabels(state.snapshot, call.token, state.source, out);
+      call.format.describe(out);
+      return;
+    }
+    if (call.subject instanceof Unnamed) {
+      out.signal('1');
+    }
+    out.signal('2');
+    if (call.describes) {
+      call.format.describe(out);
+    }
+    reporter.reportLabels(state.snapshot, call.token, state.source, out);
   }
 }

@@ -8,6 +8,7 @@ import tidemark.session.requests.WaitingMessage;
 import tidemark.session.saves.SessionReads;
 import tidemark.session.saves.SiteRead;
 import tidemark.session.state.State;
+import tidemark.session.text.Text;
 import tidemark.session.uplink.LoginShare;
 import tidemark.session.wire.Inbox;
 
@@ -55,7 +56,11 @@ public abstract class RoutedSession extends ClientSession<WaitingMessage> {
 
   @Override
   protected final WaitingMessage read(FramedMessage message) {
-    WaitingMessage waiting = new WaitingMessage(message, routing.texts);
+    Text known = routing.precedents.textOf(message, () -> state.settings.view(routing.verdicts));
+    WaitingMessage waiting =
+        known != null
+            ? WaitingMessage.ofQuery(message, known)
+            : new WaitingMessage(message, routing.texts);
     waiting.cameNanos = "QEF".indexOf(waiting.type) >= 0 ? routing.nowNanos() : 0;
     return waiting;
   }

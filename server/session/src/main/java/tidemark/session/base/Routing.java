@@ -15,6 +15,7 @@ import tidemark.session.kept.Footprints;
 import tidemark.session.kept.KeptAnswers;
 import tidemark.session.queries.Tallies;
 import tidemark.session.requests.LoopShare;
+import tidemark.session.requests.Precedents;
 import tidemark.session.saves.ReadSweep;
 import tidemark.session.saves.SharedReads;
 import tidemark.session.state.State;
@@ -40,6 +41,7 @@ public final class Routing extends LoopShare {
   public final ExportedSnapshots exported;
   public final ReadSweep sweep;
   public final Verdicts verdicts = new Verdicts(formats);
+  public final Precedents precedents = new Precedents();
   public final Footprints footprints = new Footprints(verdicts);
   public final InferredTypes inferredTypes = new InferredTypes(this);
   public final RandomGenerator random;

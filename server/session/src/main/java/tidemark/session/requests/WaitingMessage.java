@@ -53,6 +53,16 @@ public class WaitingMessage extends Request {
     }
   }
 
+  /** For a Query whose text is known already. */
+  public static WaitingMessage ofQuery(FramedMessage query, Text text) {
+    return new WaitingMessage(text, query);
+  }
+
+  private WaitingMessage(Text text, FramedMessage query) {
+    super(query, StandardCharsets.ISO_8859_1);
+    this.text = text;
+  }
+
   /** Of a group that is yet to be run. It leaves out the statements that the group replaces. */
   public static List<Text> textsOf(
       List<WaitingMessage> group, Function<WaitingMessage, @Nullable Text> textOf) {

@@ -54,6 +54,14 @@ public final class Text {
     this.declaredTypes = declaredTypes;
   }
 
+  /** A Query that differs from this one only in the literals of its statement, which is given. */
+  public Text withLiterals(String otherSql, Parsed statement) {
+    Text other = new Text(otherSql, null);
+    other.traits = traits();
+    other.statements = List.of(statement);
+    return other;
+  }
+
   public Traits traits() {
     if (traits == null) {
       traits = Traits.of(sql);

@@ -160,7 +160,11 @@ public final class Traits {
   /** Whether PostgreSQL may find other statements in it than these traits tell of. */
   public boolean mayHideStatements;
 
-  /** Where each statement ends. Empty if it defines a routine or rule, which holds statements. */
+  /**
+   * Where each statement ends, counted back from the end of the text, so that texts of one
+   * statement which differ only in their literals have the same traits. Empty if it defines a
+   * routine or rule, which holds statements.
+   */
   public final List<Integer> statementEnds = new ArrayList<>(1);
 
   private final List<Integer> statementStarts = new ArrayList<>(1);
@@ -227,7 +231,7 @@ public final class Traits {
 
   /** One of the statements of the text that was read, without its semicolon. */
   public String statement(String sql, int index) {
-    int end = statementEnds.get(index);
+    int end = Math.min(sql.length(), Limits.STATEMENT_CHARS) - statementEnds.get(index);
     return sql.substring(statementStarts.get(index), sql.charAt(end - 1) == ';' ? end - 1 : end);
   }
 
@@ -251,6 +255,13 @@ public final class Traits {
   /** Whether it may leave its session something that an error after it would not undo. */
   public boolean mayLeaveState() {
     return commits || changesSession || !routines.stream().allMatch(Traits::isKnownToRead);
+  }
+
+  /**
+   * Whether a string or a quoted name that starts here makes a text one that {@link #namesOurs}.
+   */
+  public static boolean beginsWithOwnSchema(String text, int start) {
+    return text.regionMatches(true, start, "tidemark.", 0, 9);
   }
 
   static boolean isKnownToRead(String builtIn) {
@@ -346,7 +357,7 @@ public final class Traits {
               && (token.isEmpty() || OF_PING.contains(token) || last.equals("as"))
               && kind != Lexer.Kind.PARAMETER;
       if (kind == Lexer.Kind.STRING || kind == Lexer.Kind.QUOTED_NAME) {
-        namesOurs |= sql.regionMatches(true, lexer.start() + 1, "tidemark.", 0, 9);
+        namesOurs |= beginsWithOwnSchema(sql, lexer.start() + 1);
         if (second.equals("current_setting") && lexer.source().equalsIgnoreCase(TOKEN_NAME)) {
           traits.tokenReads.add(lexer.start());
         }
@@ -411,7 +422,7 @@ public final class Traits {
         traits.reads |=
             TextSummary.beginsQuery(word(0)) && !mutates && (!shows || hasFrom || callsOthers);
         traits.statementStarts.add(statementStart);
-        traits.statementEnds.add(end);
+        traits.statementEnds.add(sql.length() - end);
         if (setsConfig || Set.of("begin", "start", "set").contains(leading.getFirst())) {
           traits.raisesIsolation |= HIGH_ISOLATION.matcher(sql).region(statementStart, end).find();
         }

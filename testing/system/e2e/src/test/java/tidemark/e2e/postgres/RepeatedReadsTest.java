@@ -24,9 +24,14 @@ import tidemark.core.ByteWriter;
 import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.FramedMessage;
 
-/** A prepared read that the site has answered many times still notices whatever has changed. */
+/** A read that the site has answered many times still notices whatever has changed. */
 @SharesCluster
 class RepeatedReadsTest {
+  private static final String BY_ID = "SELECT at, body FROM note WHERE id = $1";
+
+  /** A query gets its precedent from its second run. */
+  private static final int RUNS_TO_REPEAT = 3;
+
   private static Fronted fronted;
 
   private RawClient far;
@@ -60,7 +65,7 @@ class RepeatedReadsTest {
   void prepareAndRepeat() throws Exception {
     far = new RawClient(fronted.port(Fronted.FAR), "app");
     direct = new RawClient(fronted.server().port(), "app");
-    assertSame(RawClient.parse("s", "SELECT at, body FROM note WHERE id = $1"), SYNC);
+    assertSame(RawClient.parse("s", BY_ID), SYNC);
     Eventually.expect(
         "the site to answer",
         () -> {
@@ -86,6 +91,88 @@ class RepeatedReadsTest {
     FramedMessage first = RawClient.bind("", "s", "1");
     FramedMessage given = RawClient.bind("", "s", id);
     assertSame(first, EXECUTE, given, DESCRIBE, EXECUTE, first, EXECUTE, SYNC);
+    FramedMessage parse = RawClient.parse("", BY_ID);
+    for (int run = 0; run < RUNS_TO_REPEAT; run++) {
+      assertSame(RawClient.query(BY_ID.replace("$1", id)));
+      assertSame(parse, RawClient.bind("", "", id), DESCRIBE, EXECUTE, SYNC);
+      assertSame(first, EXECUTE, parse, RawClient.bind("", "", id), EXECUTE, SYNC);
+    }
+  }
+
+  private void repeat(FramedMessage... messages) throws IOException {
+    for (int run = 0; run < RUNS_TO_REPEAT; run++) {
+      assertSame(messages);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "3, 'a', '2020-01-01'",
+        "007, 'it''s ü', '2030-01-01 12:00+09'",
+        "2147483648, '', '2020-01-01'",
+        "99999999999999999999, 'a', '2020-01-01'",
+        "1.50, 'a', '2020-01-01'",
+        "1, E'a\\tb', '2020-01-01'",
+        "1, 'a\\', '2020-01-01'",
+        "1, 'tidemark.token', '2020-01-01'",
+        "1, 'a' || 'b', '2020-01-01'",
+        "1, 'a', 'no date'",
+        "1x, 'a', '2020-01-01'",
+        "1, 'a, '2020-01-01'"
+      })
+  void otherLiteralsInTheSameQueryGetPostgresAnswer(String literals) throws IOException {
+    String sql = "SELECT %s, %s, id FROM note WHERE at > %s";
+    FramedMessage other = RawClient.query(sql.formatted((Object[]) literals.split(", ")));
+    for (String before : List.of("", "BEGIN")) {
+      assertSame(RawClient.query(before));
+      repeat(RawClient.query(sql.formatted("1", "'x'", "'2021-01-01'")));
+      assertSame(other);
+      assertSame(RawClient.query("ROLLBACK"));
+    }
+  }
+
+  @Test
+  void aRepeatLeavesTheUnnamedStatementAsPostgresDoes() throws IOException {
+    FramedMessage parse = RawClient.parse("", BY_ID);
+    FramedMessage other = RawClient.parse("", "SELECT id FROM note WHERE id = $1");
+    FramedMessage bind = RawClient.bind("", "", "1");
+    FramedMessage query = RawClient.query("SELECT body FROM note WHERE id = 1");
+    repeat(query);
+    repeat(other, bind, EXECUTE, SYNC);
+    repeat(parse, bind, EXECUTE, SYNC);
+    repeat(bind, EXECUTE, SYNC);
+    assertSame(other, bind, EXECUTE, SYNC, bind, EXECUTE, SYNC);
+    assertSame(parse, bind, EXECUTE, bind, DESCRIBE, EXECUTE, SYNC);
+    repeat(bind, EXECUTE, SYNC);
+    assertSame(query);
+    assertSame(bind, EXECUTE, SYNC);
+    assertSame(parse, bind, EXECUTE, SYNC);
+    // PostgreSQL has to run it for a value that the site cannot read.
+    assertSame(RawClient.bind("", "", "no number"), EXECUTE, SYNC);
+  }
+
+  @Test
+  void anotherSessionsPrecedentGivesNoRightsAndNoSettings() throws IOException {
+    FramedMessage query = RawClient.query("SELECT at, 'ü' FROM note WHERE id = 1");
+    // Precedents belong to a loop, and one of so many sessions shares the first one's.
+    for (int session = 0; session < 17; session++) {
+      repeat(query);
+      try (RawClient second = new RawClient(fronted.port(Fronted.FAR), "app");
+          RawClient control = new RawClient(fronted.server().port(), "app")) {
+        for (String sql :
+            List.of(
+                "SET timezone = 'Asia/Tokyo'",
+                "SET client_encoding = 'LATIN1'",
+                "SET search_path = other",
+                "SET ROLE pg_monitor")) {
+          repeat(query);
+          assertEquals(control.run(sql), second.run(sql));
+          assertEquals(control.exchange(query), second.exchange(query));
+          assertEquals(control.run("RESET ALL"), second.run("RESET ALL"));
+        }
+      }
+    }
   }
 
   @ParameterizedTest
