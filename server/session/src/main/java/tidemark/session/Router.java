@@ -263,7 +263,7 @@ public final class Router extends RoutedSession {
   }
 
   private boolean route() {
-    inbox.fill();
+    fillInbox();
     List<WaitingMessage> requests = inbox.requests();
     int length = groupLength(requests, 0);
     // A group that the client has left unfinished gets no answer to wait for.

@@ -229,6 +229,9 @@ public final class Repeats {
       room -= group.size();
       group.clear();
     }
+    if (taken > 0 && taken < length && client instanceof RoutedSession routed) {
+      routed.onLeftOver(nowNanos);
+    }
     if (taken > 0 && admission != null) {
       admission.onAnswered(nowNanos);
       if (timesOut) {

@@ -2,6 +2,7 @@ package tidemark.session.base;
 
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.session.requests.WaitingMessage;
@@ -27,6 +28,10 @@ public abstract class RoutedSession extends ClientSession<WaitingMessage> {
 
   private final long loginNanos;
   private boolean willWake;
+
+  /** When its uncut bytes came, if that was with reads whose answers they cannot rest on. */
+  private @Nullable Long leftOverNanos;
+
   private long fetchedBytes;
   public final LongConsumer onFetchedBytes = bytes -> fetchedBytes += bytes;
 
@@ -61,8 +66,21 @@ public abstract class RoutedSession extends ClientSession<WaitingMessage> {
         known != null
             ? WaitingMessage.ofQuery(message, known)
             : new WaitingMessage(message, routing.texts);
-    waiting.cameNanos = "QEF".indexOf(waiting.type) >= 0 ? routing.nowNanos() : 0;
+    if ("QEF".indexOf(waiting.type) >= 0) {
+      waiting.cameNanos = leftOverNanos != null ? leftOverNanos : routing.nowNanos();
+    }
     return waiting;
+  }
+
+  /** The bytes that it is about to be offered came with reads that were answered at this time. */
+  final void onLeftOver(long answeredNanos) {
+    leftOverNanos = answeredNanos - 1;
+  }
+
+  /** Queues the requests that have come. */
+  protected final void fillInbox() {
+    inbox.fill();
+    leftOverNanos = inbox.hasUncutBytes() ? leftOverNanos : null;
   }
 
   /** Of the results that queued requests have fetched. */

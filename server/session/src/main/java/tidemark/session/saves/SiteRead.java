@@ -171,7 +171,7 @@ public record SiteRead(
     if (table == null || index == null || !isOf(mark.table(), range)) {
       return false;
     }
-    return row == null || isSoughtInVain(range, mark)
+    return (row == null || isSoughtInVain(range, mark))
         ? isOneKey(range) && range.contains(key)
         : range.contains(table.key(index, row, 0, row.length));
   }

@@ -9,10 +9,14 @@ import static tidemark.e2e.postgres.Shop.ROWS;
 import static tidemark.e2e.postgres.Shop.SAVE;
 import static tidemark.e2e.postgres.Shop.TOTAL;
 import static tidemark.e2e.postgres.Visit.firstErrorIn;
+import static tidemark.passthrough.wire.FramedMessage.EXECUTE;
+import static tidemark.passthrough.wire.FramedMessage.SYNC;
 
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tidemark.harness.Eventually;
+import tidemark.passthrough.wire.FramedMessage;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -119,6 +123,27 @@ class StaleRowsOutOfSightTest extends ShopTest {
       visit.readFresh(visit.connect(), ROW);
       Visit.handToken(visit.far, shop.fronted.position());
       visit.far.send(RawClient.query(ROW), RawClient.query(SAVE));
+      assertEquals("", firstErrorIn(visit.far.until("Z")));
+      assertEquals(REFUSED, firstErrorIn(visit.far.until("Z")));
+    }
+  }
+
+  @Test
+  void norDoesAPreparedOneThatTheSessionHasRunBefore() throws Exception {
+    FramedMessage read = RawClient.bind("", "row", "1");
+    try (Visit visit = shop.visit()) {
+      visit.readStale(TOTAL, ADD);
+      visit.readFresh(visit.connect(), ROW);
+      Visit.handToken(visit.far, shop.fronted.position());
+      visit.far.exchange(RawClient.parse("row", "SELECT * FROM cart WHERE id = $1"), SYNC);
+      Eventually.expect(
+          "the site to answer for another row",
+          () -> {
+            visit.far.exchange(RawClient.bind("", "row", "2"), EXECUTE, SYNC);
+            return Visit.isCached(visit.far);
+          });
+      visit.far.exchange(RawClient.bind("", "row", "2"), EXECUTE, SYNC);
+      visit.far.send(read, EXECUTE, SYNC, RawClient.query(SAVE));
       assertEquals("", firstErrorIn(visit.far.until("Z")));
       assertEquals(REFUSED, firstErrorIn(visit.far.until("Z")));
     }
