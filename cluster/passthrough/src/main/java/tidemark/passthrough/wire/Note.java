@@ -317,8 +317,9 @@ public sealed interface Note {
    *     harmless
    * @param rows those whose change fails the statement
    * @param partitions those that some of the tables had when they were read, by the tables' oids
-   * @param awaitsReads whether it is a migration that must not run until the site has judged its
-   *     earlier reads. The log cannot tell it from one that they have missed in the same seal.
+   * @param awaitsReads whether it is not to run until the site has judged its earlier reads. The
+   *     log cannot tell a migration from one that they have missed in the same seal, and a write
+   *     would hold its rows' locks for that round trip.
    */
   record Suspects(
       long id,
@@ -329,6 +330,10 @@ public sealed interface Note {
       Map<Long, Set<Long>> partitions,
       boolean awaitsReads)
       implements Note {
+    public Suspects awaitingReads() {
+      return new Suspects(id, tables, targets, spared, rows, partitions, true);
+    }
+
     private void writeFields(ByteWriter out) {
       out.varLong(id);
       Stream.of(tables, targets, spared)

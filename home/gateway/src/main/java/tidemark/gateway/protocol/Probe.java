@@ -82,7 +82,7 @@ final class Probe {
     /** It has yet to run, since nothing can come between it and its commit. */
     UNHELD_STATEMENT,
     /** It has yet to run, and does once the site has judged the reads that came before it. */
-    MIGRATION,
+    WAITING_STATEMENT,
     DEFERRED_TRIGGERS
   }
 
@@ -223,7 +223,7 @@ final class Probe {
     if (stage == Stage.READY && awaitsReads && !exchange.skips()) {
       if (exchange.isDrained()) {
         awaitsReads = false;
-        subject = Subject.MIGRATION;
+        subject = Subject.WAITING_STATEMENT;
         askSite(List.of(), false, Note.Touched.Stage.AWAITING_READS);
       }
       return false;
@@ -563,11 +563,12 @@ final class Probe {
 
   void onRecheck(Note.Recheck recheck) {
     recheck.later().forEach(later -> revised.put(later.id(), later));
-    isRechecked = subject != Subject.MIGRATION;
+    isRechecked = subject != Subject.WAITING_STATEMENT;
     lateError = new byte[0];
-    if (subject == Subject.MIGRATION) {
+    if (subject == Subject.WAITING_STATEMENT) {
       subject = Subject.STATEMENT;
       stage = Stage.READY;
+      maybeRevise();
     } else if (recheck.isClear()) {
       drop();
     } else if (exchange.predicted.standing() == PredictedStatus.Standing.FAILED_BLOCK
@@ -581,6 +582,16 @@ final class Probe {
       describe(Objects.requireNonNull(search).unsettledAmong(recheck.rows()));
     }
     exchange.tasks.end(InternalTasks.Kind.RECHECK);
+  }
+
+  /** The statement's counters have been read already, so its new suspects may name no others. */
+  private void maybeRevise() {
+    Note.Suspects again = revised.remove(suspects().id());
+    if (again != null
+        && tables.containsAll(again.tables())
+        && again.rows().stream().allMatch(stale -> tables.contains(stale.table()))) {
+      suspects = again;
+    }
   }
 
   private void refuse(StaleRows hit) {

@@ -98,7 +98,7 @@ public final class Passage {
     settlement = new Settlement(client);
     replies = new ReplyBuffer(awaited, settlement::shareSeen);
     transaction = new RemoteTransaction(client.routing, settlement.writes);
-    saves = new SaveCheck(client, this::hasTemporaries);
+    saves = new SaveCheck(client, this::hasTemporaries, this::expectsTransaction);
     signals = new Signals(client, this::textOf);
     outbound =
         new Outbound(

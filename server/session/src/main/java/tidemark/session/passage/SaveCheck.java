@@ -69,6 +69,7 @@ final class SaveCheck {
   private final RoutedSession client;
   private final SessionWrites writes;
   private final BooleanSupplier hasTemporaries;
+  private final BooleanSupplier isInBlock;
 
   /** Replies that came before home's verdict on them. */
   private final ArrayDeque<FramedMessage> kept = new ArrayDeque<>(0);
@@ -85,7 +86,8 @@ final class SaveCheck {
   /** Whether its open transaction may have given a table's name to something else. */
   private boolean hasMigrated;
 
-  SaveCheck(RoutedSession client, BooleanSupplier hasTemporaries) {
+  SaveCheck(RoutedSession client, BooleanSupplier hasTemporaries, BooleanSupplier isInBlock) {
+    this.isInBlock = isInBlock;
     this.hasTemporaries = hasTemporaries;
     this.client = client;
     writes = new SessionWrites(client.reads, this::mayRead);
@@ -135,10 +137,21 @@ final class SaveCheck {
     }
     boolean onlyReads = traits.hasNoWrite && traits.isData;
     boolean mayWrite = !traits.onlyReads || !traits.looksHarmless();
+    // Above READ COMMITTED a wait before the write would only make its snapshot older.
+    boolean commitsAlone =
+        traits.onlyMutates
+            && sent.size() == 1
+            && !isInBlock.getAsBoolean()
+            && client.state.settings.isolation.startsWith("read ");
     Note suspects =
         writes.onSend(
             new SessionWrites.Message(
-                mutations, () -> outlinesOf(text), onlyReads, migrates, request.cameNanos),
+                mutations,
+                () -> outlinesOf(text),
+                onlyReads,
+                migrates,
+                commitsAlone,
+                request.cameNanos),
             mayWrite && !hasAskedPosition);
     if (suspects != null) {
       hasAskedPosition |= mayWrite;
@@ -248,7 +261,10 @@ final class SaveCheck {
 
   private void maybeRecheck(AwaitingLog waiting, HomeStream toHome) {
     long waitedNanos = client.routing.nowNanos() - waiting.sinceNanos;
-    Note.Recheck recheck = writes.recheck(waiting.touched, waitedNanos < MAX_WAIT_NANOS);
+    Note.Recheck recheck =
+        waiting.touched.stage() == Note.Touched.Stage.AWAITING_READS
+            ? writes.release(waiting.touched.id(), waitedNanos)
+            : writes.recheck(waiting.touched, waitedNanos < MAX_WAIT_NANOS);
     if (recheck == null && waitedNanos < MAX_WAIT_NANOS) {
       if (waitedNanos >= HURRY_NANOS && !waiting.hasHurried) {
         stage = new AwaitingLog(waiting.touched, waiting.sinceNanos, true);

@@ -14,6 +14,8 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Promises;
+import tidemark.core.Scheduler;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.StaleRows;
 import tidemark.sql.imprint.Targets.Target;
@@ -25,12 +27,16 @@ public final class SessionWrites {
 
   private static final int MAX_PROBED_ROWS = 1_000;
 
+  /** A log that is later than this has stalled, and the write may prove not to need it. */
+  private static final long WRITE_PATIENCE_NANOS = 100 * Scheduler.MILLIS;
+
   /**
    * A message that runs statements.
    *
    * @param writes all its mutations; none if its text does not say what it does
    * @param onlyReads whether it seems to, so that it is not worth a search for marks
    * @param migrates whether it seems to change a table's definition or its files
+   * @param commitsAlone whether it is a lone mutation outside a transaction block
    * @param cameNanos when the client's bytes arrived. It cannot rest on an answer from after that.
    */
   public record Message(
@@ -38,6 +44,7 @@ public final class SessionWrites {
       Supplier<List<UpdateOutline>> outlines,
       boolean onlyReads,
       boolean migrates,
+      boolean commitsAlone,
       long cameNanos) {}
 
   /** One that is on its way to run. */
@@ -99,6 +106,13 @@ public final class SessionWrites {
             message.migrates,
             message.cameNanos);
     Note.Suspects suspects = suspectsOf(sent, Set.of());
+    // Its commit would wait a round trip for the site, and other writers of its rows with it.
+    if (message.commitsAlone
+        && !suspects.spared().containsAll(suspects.targets())
+        && sent.writes.stream().anyMatch(Write::locksKnownRows)
+        && awaitsReads(sent)) {
+      suspects = suspects.awaitingReads();
+    }
     // The position keeps this write from passing for one that the cache's earlier reads missed.
     if (suspects.tables().isEmpty()
         && suspects.rows().isEmpty()
@@ -113,6 +127,26 @@ public final class SessionWrites {
   /** Whether a read of any of the cache's sessions from before it has yet to be resolved. */
   private boolean followsUnresolvedRead(Sent sent) {
     return shared.resolvedBeforeNanos(reads.sweep.nowNanos()) - sent.nanos <= 0;
+  }
+
+  /** Whether an unresolved read may yet give a reason to refuse its own mutations. */
+  private boolean awaitsReads(Sent sent) {
+    return !tablesInDoubt(sent).isEmpty();
+  }
+
+  private List<Long> tablesInDoubt(Sent sent) {
+    List<Long> tables = new ArrayList<>(0);
+    for (Replacement update : sent.updates) {
+      if (others.areAwaitedBy(update, sent.nanos)) {
+        tables.add(update.table().oid());
+      }
+    }
+    for (Write write : sent.writes) {
+      if (reads.unresolved().stream().anyMatch(read -> !write.spares(read))) {
+        tables.add(write.target().oid());
+      }
+    }
+    return tables;
   }
 
   public void onPosition(Note.Position position) {
@@ -137,20 +171,35 @@ public final class SessionWrites {
   }
 
   /**
+   * Lets a statement run that home holds for the reads before it; null while it is to wait. Without
+   * the log it runs all the same. Those reads may then count a migration as missed, and a write is
+   * rechecked before its commit.
+   */
+  public Note.@Nullable Recheck release(long id, long waitedNanos) {
+    Sent sent = skipTo(id);
+    var _ = reads.resolveAll();
+    if (sent != null
+        && (sent.migrates
+            ? waitedNanos < Promises.STALENESS_NANOS && followsUnresolvedRead(sent)
+            : waitedNanos < WRITE_PATIENCE_NANOS && awaitsReads(sent))) {
+      shared.hurrySweeps();
+      return null;
+    }
+    return new Note.Recheck(
+        List.of(),
+        false,
+        sent == null || sent.migrates
+            ? List.of()
+            : underWay.stream().map(each -> suspectsOf(each, Set.of())).toList());
+  }
+
+  /**
    * Null until the reads that bear on the statement have been resolved.
    *
    * @param mayWait whether there is also time for the log to show who has deleted a stale row
    */
   public Note.@Nullable Recheck recheck(Note.Touched touched, boolean mayWait) {
     Sent sent = skipTo(touched.id());
-    if (touched.stage() == Note.Touched.Stage.AWAITING_READS) {
-      // Without the log it runs all the same, and those reads may then count it as missed.
-      if (mayWait && sent != null && followsUnresolvedRead(sent)) {
-        shared.hurrySweeps();
-        return null;
-      }
-      return new Note.Recheck(List.of(), false, List.of());
-    }
     boolean awaitsOthers =
         underWay.stream()
             .anyMatch(
@@ -200,16 +249,7 @@ public final class SessionWrites {
           tables.add(table);
           spared.remove(table);
         };
-    for (Replacement update : sent.updates) {
-      if (others.areAwaitedBy(update, sent.nanos)) {
-        doubt.accept(update.table().oid());
-      }
-    }
-    for (Write write : sent.writes) {
-      if (reads.unresolved().stream().anyMatch(read -> !write.spares(read))) {
-        doubt.accept(write.target().oid());
-      }
-    }
+    tablesInDoubt(sent).forEach(doubt::accept);
     Map<Long, Set<Long>> partitions = new HashMap<>(0);
     for (SiteRead read : reads.unresolved()) {
       read.forEachTable(

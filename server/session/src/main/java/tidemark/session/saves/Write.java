@@ -67,6 +67,11 @@ public record Write(
         || imprints.stream().anyMatch(Imprint::mayRemoveKeys);
   }
 
+  /** Whether it updates or deletes rows that its text describes, for which others may queue. */
+  boolean locksKnownRows() {
+    return imprints != null && !imprints.stream().allMatch(Imprint::isInsert);
+  }
+
   private boolean mayInsert() {
     return imprints == null || imprints.stream().anyMatch(Imprint::isInsert);
   }

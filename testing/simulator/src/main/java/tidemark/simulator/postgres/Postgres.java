@@ -158,6 +158,11 @@ public final class Postgres {
     }
   }
 
+  /** Whether an open transaction has written a row. */
+  public boolean isLocked(String table, int key) {
+    return !primary().isFree(table, key, /* removes= */ true, new ArrayList<>());
+  }
+
   public boolean isUp() {
     return primary().role == Role.PRIMARY;
   }

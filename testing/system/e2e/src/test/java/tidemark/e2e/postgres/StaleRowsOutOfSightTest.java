@@ -15,11 +15,11 @@ import static tidemark.passthrough.wire.FramedMessage.SYNC;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tidemark.harness.Eventually;
-import tidemark.passthrough.wire.FramedMessage;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.harness.Eventually;
+import tidemark.passthrough.wire.FramedMessage;
 
 /** Statements that come near a stale row without naming or showing it as its read did. */
 class StaleRowsOutOfSightTest extends ShopTest {

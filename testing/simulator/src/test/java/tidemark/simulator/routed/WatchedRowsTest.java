@@ -1,0 +1,86 @@
+package tidemark.simulator.routed;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tidemark.core.Scheduler.MILLIS;
+import static tidemark.core.Scheduler.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.postgres.stream.StreamLimits;
+import tidemark.simulator.postgres.Command;
+import tidemark.simulator.postgres.Postgres;
+import tidemark.simulator.postgres.Query;
+
+/** A write to a row that the site has just read takes a second round trip, to judge that read. */
+class WatchedRowsTest {
+  private static final long TRIP_NANOS = 150 * MILLIS;
+  private static final int KEY = 1;
+
+  private static final Setup SETUP =
+      new Setup(
+          1,
+          1,
+          TRIP_NANOS,
+          100,
+          new Postgres.Shape(1, 4, 100_000, 200_000, 20_000),
+          new StreamLimits(1_000, 1 << 20, SECONDS),
+          2,
+          0,
+          0,
+          0,
+          0,
+          0);
+
+  @ParameterizedTest
+  @EnumSource(Line.Form.class)
+  void aSaveHoldsNoLockDuringThatTrip(Line.Form form) {
+    var _ = RoutedRun.run(1, _ -> SETUP, run -> play(run, form, /* isPooled= */ false));
+  }
+
+  @ParameterizedTest
+  @EnumSource(Line.Form.class)
+  void norDoesOneOnAnotherConnection(Line.Form form) {
+    var _ = RoutedRun.run(1, _ -> SETUP, run -> play(run, form, /* isPooled= */ true));
+  }
+
+  private static void play(RoutedRun run, Line.Form form, boolean isPooled) {
+    run.awaitService();
+    Client reader = FullPoolTest.connect(run);
+    Client writer = isPooled ? FullPoolTest.connect(run) : reader;
+    Step read = Step.read(Query.ONE, "t0", KEY);
+    send(run, writer, FullPoolTest.write(run, KEY), form);
+    send(run, reader, read, form);
+    run.world.runFor(3 * SECONDS);
+    send(run, reader, read, form);
+    assertEquals("node", reader.line.source);
+
+    int write = run.context.history().newWrite();
+    Step save =
+        Step.of(
+            new Step.Write(write),
+            Command.UPDATE.template,
+            "t0",
+            Command.UPDATE.arrange(KEY, write));
+    List<Line.Reply> replies = new ArrayList<>();
+    writer.send(List.of(save), form, replies::add);
+    long lockedNanos = 0;
+    for (long nanos = 0; nanos < 5 * TRIP_NANOS / 2; nanos += MILLIS) {
+      run.world.runFor(MILLIS);
+      lockedNanos += run.postgres.isLocked("t0", KEY) ? MILLIS : 0;
+    }
+    assertEquals(1, replies.size(), "answers in two and a half round trips");
+    assertNull(replies.getFirst().error());
+    assertTrue(lockedNanos < TRIP_NANOS / 10, "locked for " + lockedNanos / MILLIS + " ms");
+  }
+
+  private static void send(RoutedRun run, Client client, Step step, Line.Form form) {
+    List<Line.Reply> replies = new ArrayList<>();
+    client.send(List.of(step), form, replies::add);
+    assertTrue(run.world.runUntil(() -> !replies.isEmpty(), 5 * SECONDS));
+    assertNull(replies.getFirst().error());
+  }
+}
