@@ -51,7 +51,8 @@ class MissesTest {
     SiteRead read =
         new SiteRead(
             extent, List.of(table), new Targets(catalog), HISTORY, READ_TS, 0, 0, 0, false);
-    return Misses.of(read, new LogSight(HISTORY, log.now(), catalog, PROVED_TS, true), PROVED_TS);
+    LogSight sight = new LogSight(HISTORY, log.now(), catalog, PROVED_TS, true, null);
+    return Misses.of(read, sight, PROVED_TS);
   }
 
   private static Catalog mirrorOfOneTable() {
