@@ -120,6 +120,7 @@ model, which had not written the code in question.
 - [Coming back warm](warm-restart.md)
 - [A cold site under full traffic](cold-start.md)
 - [Warming, whatever the tables' shape](warming.md)
+- [A cold or overloaded cache under the main job](no-cliff.md)
 - [Packing a block once](packing-once.md)
 - [What a hit costs](hit-path.md)
 - [What a read costs in front of PostgreSQL](cost-of-a-routed-read.md)
