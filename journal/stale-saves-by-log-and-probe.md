@@ -121,3 +121,18 @@ PostgreSQL name the rows of a pool's write too, and the site's grammar will drop
 - A mark names its table, so it does not follow a row into a detached partition or a table that is swapped in.
 - A standby's answer may have seen a version that came and went within one seal, of which the log has no row.
 - The columns that chose or sorted a read's rows come from its words, since kept answers have no plan. They err wide.
+
+## Does the rule call for the main job's refusals?
+
+The main job gets 80 to 120 refusals in 20,000 writes, and never saves what it has read. We traced each refusal in a small copy of
+it, with one cache, 6,000 reads and 400 writes a second on four busy cores. All 22 named one row of the writer's own connection, a commit
+between the read's label and its position, and a read under 10 s old. None came from the rule for pools, or from a whole table.
+
+| The stale read | Refusals |
+|---|---|
+| Showed that very night's old price or rooms | 14 |
+| Was a search that showed the hotel's total | 2 |
+| Was a search that weighed the hotel, and left it out of its top 20 | 6 |
+
+So the rule calls for each. They come from a pool whose connections each serve many users, and 17 of the 22 reads were over a second
+old. Only a change of the rule would lower the count. We did not trace the job at its full rate.
