@@ -22,9 +22,6 @@ record LinuxThread(long id) {
   private static final int SCHED_BATCH = 3;
   private static final int MAX_NICE = 19;
 
-  /** A thread with a shorter turn takes the core as soon as it wakes, from Linux 6.12. */
-  private static final long TURN_NANOS = 200_000;
-
   /** The size of {@code struct sched_attr}, and offsets in it. */
   private static final int SIZE = 48;
 
@@ -34,8 +31,8 @@ record LinuxThread(long id) {
 
   private static final int CPU_WORDS = 128;
 
-  /** Shortens its turns, and makes it so much nicer than the process, unless it is already. */
-  void lowerBy(int nice) {
+  /** Sets its turn and makes it so much nicer than the process, unless it is nicer already. */
+  void lowerBy(int nice, long turnNanos) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment process = FIRST.attributes(arena);
       MemorySegment own = attributes(arena);
@@ -47,7 +44,7 @@ record LinuxThread(long id) {
       if (wanted >= own.get(JAVA_INT, NICE)) {
         own.set(JAVA_INT, POLICY, nice > 0 ? SCHED_BATCH : SCHED_OTHER);
         own.set(JAVA_INT, NICE, wanted);
-        own.set(JAVA_LONG, RUNTIME, nice > 0 ? 2 * TURN_NANOS : TURN_NANOS);
+        own.set(JAVA_LONG, RUNTIME, turnNanos);
         long _ = SystemCall.SCHED_SETATTR.make(id, own.address());
       }
     }

@@ -40,6 +40,18 @@ public final class ThreadPlacement {
   private static final Map<String, Integer> NICE_BY_PREFIX =
       Map.of("query", WORKER_NICE, "ZWorker", 5, "rocksdb", 10, "heap-claim", 10);
 
+  // From Linux 6.12, a thread that wakes takes the core at once from one whose turn is longer. If
+  // the turns are equal it may wait for the next tick, even beside idle cores. See
+  // journal/late-early-changes.md.
+  private static final long SHORT_TURN_NANOS = 100_000;
+  private static final long USUAL_TURN_NANOS = 200_000;
+  private static final long LONG_TURN_NANOS = 400_000;
+
+  /** These pass messages on, and all of a role's reads may be waiting for one of those. */
+  private static final Pattern COURIER = Pattern.compile("quic|uplink|pool|postgres-stream");
+
+  private static final Pattern COMPILER = Pattern.compile("C[12] Compiler");
+
   private final int loops;
 
   /** A thread bears its parent's name at first, so it is settled once seen twice under one. */
@@ -61,7 +73,7 @@ public final class ThreadPlacement {
   /** For the calling thread, whose work is long. */
   static void giveWay() {
     if (!isNeededToStart(Thread.currentThread().getName())) {
-      LinuxThread.CALLER.lowerBy(WORKER_NICE);
+      LinuxThread.CALLER.lowerBy(WORKER_NICE, LONG_TURN_NANOS);
     }
   }
 
@@ -97,7 +109,7 @@ public final class ThreadPlacement {
       return new Sighting(name, false);
     }
     LinuxThread thread = new LinuxThread(Long.parseLong(id));
-    thread.lowerBy(niceFor(name));
+    thread.lowerBy(niceFor(name), turnNanosFor(name));
     // A thread that a loop has started would otherwise keep to that loop's core.
     thread.keepTo(coresFor(name, loops, LinuxThread.FIRST.cores()));
     return new Sighting(name, last != null && last.name.equals(name));
@@ -109,6 +121,13 @@ public final class ThreadPlacement {
         .mapToInt(Map.Entry::getValue)
         .findAny()
         .orElse(0);
+  }
+
+  static long turnNanosFor(String name) {
+    if (niceFor(name) > 0 || COMPILER.matcher(name).lookingAt()) {
+      return LONG_TURN_NANOS;
+    }
+    return COURIER.matcher(name).lookingAt() ? SHORT_TURN_NANOS : USUAL_TURN_NANOS;
   }
 
   /** With fewer loops than cores, others may be using the rest, so the kernel chooses. */

@@ -1,6 +1,7 @@
 package tidemark.transport.loop;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
@@ -21,6 +22,15 @@ class ThreadPlacementTest {
   }
 
   @Test
+  void aCourierTakesTheCoreFromALoopAndALoopFromLongWork() {
+    long loopNanos = ThreadPlacement.turnNanosFor("sql-4-1");
+    assertTrue(ThreadPlacement.turnNanosFor("quic-eu-1-3-1") < loopNanos);
+    assertTrue(ThreadPlacement.turnNanosFor("uplink-6-1") < loopNanos);
+    assertTrue(loopNanos < ThreadPlacement.turnNanosFor("C2 CompilerThre"));
+    assertTrue(loopNanos < ThreadPlacement.turnNanosFor("ZWorkerYoung#0"));
+  }
+
+  @Test
   void theKernelTakesAThreadsCoreAndPriorityAndLoweringTwiceAddsNothing() throws Exception {
     assumeTrue(SystemCall.AVAILABLE);
     BitSet one = new BitSet();
@@ -29,9 +39,9 @@ class ThreadPlacementTest {
         new FutureTask<>(
             () -> {
               int before = nice();
-              LinuxThread.CALLER.lowerBy(3);
-              LinuxThread.CALLER.lowerBy(3);
-              LinuxThread.CALLER.lowerBy(0);
+              LinuxThread.CALLER.lowerBy(3, 200_000);
+              LinuxThread.CALLER.lowerBy(3, 200_000);
+              LinuxThread.CALLER.lowerBy(0, 200_000);
               assertEquals(Math.min(19, before + 3), nice());
               LinuxThread.CALLER.keepTo(one);
               return LinuxThread.CALLER.cores();
