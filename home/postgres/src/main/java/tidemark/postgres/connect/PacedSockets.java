@@ -1,5 +1,7 @@
 package tidemark.postgres.connect;
 
+import java.util.OptionalInt;
+
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,18 +24,25 @@ public final class PacedSockets extends ProbedSockets {
 
   private static final long BUSY_PAUSE_NANOS = Scheduler.MILLIS;
 
-  /** What the buffer holds beside the server. It still lets 60 MB a second cross a millisecond. */
+  /** What the buffer holds beside the server. */
   public static final int LEAST_HELD_BYTES = 64 << 10;
 
-  public static final int MOST_HELD_BYTES = 256 << 10;
+  public static final int MOST_HELD_BYTES = 1 << 20;
+
+  /**
+   * The buffer lets so much cross in each millisecond of a calm round trip. That is ten times what
+   * the heaviest load sends, since the trip grows several times over just when that load comes.
+   */
+  private static final int BYTES_PER_MILLI = 128 << 10;
 
   /** So much at a time needs no joining, and a pause would leave the buffer full. */
   private static final int JOINED_BYTES = LEAST_HELD_BYTES / 4;
 
-  private static final long BESIDE_NANOS = 4 * Scheduler.MILLIS;
-
-  /** From further away either would limit the stream, so there the kernel chooses. */
-  private static final long NEAR_NANOS = 8 * Scheduler.MILLIS;
+  /** For a round trip. From far away any size would limit the stream, so the kernel chooses. */
+  static OptionalInt bufferBytes(long tripNanos) {
+    long bytes = Math.max(LEAST_HELD_BYTES, tripNanos * BYTES_PER_MILLI / Scheduler.MILLIS);
+    return bytes <= MOST_HELD_BYTES ? OptionalInt.of((int) bytes) : OptionalInt.empty();
+  }
 
   @Override
   Socket newSocket() {
@@ -42,10 +51,10 @@ public final class PacedSockets extends ProbedSockets {
       public void connect(SocketAddress address, int timeoutMillis) throws IOException {
         long startNanos = System.nanoTime();
         super.connect(address, timeoutMillis);
-        long tripNanos = System.nanoTime() - startNanos;
-        if (tripNanos < NEAR_NANOS) {
+        OptionalInt bytes = bufferBytes(System.nanoTime() - startNanos);
+        if (bytes.isPresent()) {
           // The kernel doubles it.
-          setReceiveBufferSize((tripNanos < BESIDE_NANOS ? LEAST_HELD_BYTES : MOST_HELD_BYTES) / 2);
+          setReceiveBufferSize(bytes.getAsInt() / 2);
         }
       }
 
