@@ -41,7 +41,7 @@ import tidemark.bench.workload.Workload;
 public final class Generator implements AutoCloseable {
   private static final double OPERATIONS_PER_THREAD = 15_000;
   private static final int DIRECT_CONNECTIONS = 64;
-  private static final int HASTY_CONNECTIONS = 6;
+  private static final int HASTY_CONNECTIONS = 24;
   private static final int DIRECT_PIPELINE = 16;
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final Duration DRAIN_TIME = Duration.ofSeconds(10);
