@@ -30,10 +30,10 @@ public final class PacedSockets extends ProbedSockets {
   public static final int MOST_HELD_BYTES = 1 << 20;
 
   /**
-   * The buffer lets so much cross in each millisecond of a calm round trip. That is ten times what
+   * The buffer lets so much cross in each millisecond of a calm round trip. That is five times what
    * the heaviest load sends, since the trip grows several times over just when that load comes.
    */
-  private static final int BYTES_PER_MILLI = 128 << 10;
+  private static final int BYTES_PER_MILLI = 64 << 10;
 
   /** So much at a time needs no joining, and a pause would leave the buffer full. */
   private static final int JOINED_BYTES = LEAST_HELD_BYTES / 4;
