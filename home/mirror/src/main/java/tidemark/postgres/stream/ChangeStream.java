@@ -47,7 +47,8 @@ public final class ChangeStream implements AutoCloseable {
   private final Assembler assembler;
   private final CatalogCommits catalogCommits;
   private final BlockingQueue<StreamedCommit> commits = new LinkedBlockingQueue<>();
-  private final FloodDelay delay = new FloodDelay(System.nanoTime());
+  private final CopyReader reader;
+  private final FloodDelay delay;
   private final Semaphore room = new Semaphore(MAX_QUEUED_BYTES);
   private final Thread thread =
       Thread.ofPlatform().name("postgres-stream").daemon().unstarted(this::run);
@@ -77,6 +78,8 @@ public final class ChangeStream implements AutoCloseable {
                 """
                     .formatted(
                         slot, Origin.formatPosition(position), link.cluster().publication()));
+    reader = new CopyReader(link, wire, catalogCommits::onNotice);
+    delay = new FloodDelay(System.nanoTime(), reader::bufferBytes);
   }
 
   /** Starts with the commit at a position, or wherever the slot stands if that is later. */
@@ -156,7 +159,6 @@ public final class ChangeStream implements AutoCloseable {
   private void run() {
     try {
       long reportedNanos = System.nanoTime();
-      CopyReader reader = new CopyReader(link, wire, catalogCommits::onNotice);
       for (byte[] message; (message = reader.next()) != null; ) {
         if (isDroppingSlot) {
           reader.abandon();
@@ -200,7 +202,7 @@ public final class ChangeStream implements AutoCloseable {
       room.acquire(weight(commit));
       commits.add(commit);
     }
-    long waitNanos = delay.nanosAfter(message.limit(), message.getLong(SENT_AT), nowNanos);
+    long waitNanos = delay.nanosAfter(reader.noticeBytes() + message.limit(), message.getLong(SENT_AT), nowNanos);
     if (waitNanos > 0) {
       LockSupport.parkNanos(waitNanos);
     }

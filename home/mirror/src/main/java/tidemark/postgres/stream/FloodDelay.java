@@ -1,14 +1,16 @@
 package tidemark.postgres.stream;
 
+import java.util.function.IntSupplier;
+
 import java.util.concurrent.TimeUnit;
 import tidemark.core.Scheduler;
-import tidemark.postgres.connect.PacedSockets;
 
 /**
  * Keeps the reader a little behind a server that cannot keep up with a flood. PostgreSQL writes
  * each message to its socket by itself, and sending a packet for each costs it more than decoding
- * does. While the reader's buffer stays full, the server's kernel joins them. See
- * journal/full-size-in-front.md.
+ * does. While the reader's buffer stays full, the server's kernel joins them. Readers at the sites wait
+ * for the stream, so it is delayed only once the sender is further behind than the delay would put it. See
+ * journal/the-brief-s-whole-load.md.
  */
 final class FloodDelay {
   private static final long MAX_DELAY_NANOS = 60 * Scheduler.MILLIS;
@@ -18,11 +20,12 @@ final class FloodDelay {
   private static final long FLOOD_MESSAGES_PER_SECOND = 25_000;
 
   /** A sender that keeps up sends some commit of each window sooner than this. */
-  private static final long BEHIND_MICROS = 8_000;
+  private static final long BEHIND_NANOS = 8 * Scheduler.MILLIS;
 
   /** The delay itself makes the sender look prompt, so it goes on for this long. */
   private static final long SPELL_NANOS = 3 * Scheduler.SECONDS;
 
+  private final IntSupplier bufferBytes;
   private long windowNanos;
   private long windowBytes;
   private long windowMessages;
@@ -35,7 +38,8 @@ final class FloodDelay {
    */
   private long promptNanos = Long.MAX_VALUE;
 
-  FloodDelay(long nowNanos) {
+  FloodDelay(long nowNanos, IntSupplier bufferBytes) {
+    this.bufferBytes = bufferBytes;
     windowNanos = nowNanos;
     spellEndNanos = nowNanos;
   }
@@ -47,6 +51,8 @@ final class FloodDelay {
 
   /**
    * How long to wait before reading on, after a message that was sent then by the server's clock.
+   *
+   * @param bytes all that has come since the last message, with notices
    */
   long nanosAfter(int bytes, long sentMicros, long nowNanos) {
     long lateNanos = nowNanos - sentMicros * 1_000;
@@ -64,25 +70,22 @@ final class FloodDelay {
 
   private void endWindow(long nowNanos) {
     long nanos = nowNanos - windowNanos;
-    boolean isFlood = windowMessages * Scheduler.SECONDS / nanos >= FLOOD_MESSAGES_PER_SECOND;
-    if (isFlood && leastAgeMicros > BEHIND_MICROS) {
-      spellEndNanos = nowNanos + SPELL_NANOS;
+    delayNanos = 0;
+    if (windowMessages * Scheduler.SECONDS / nanos >= FLOOD_MESSAGES_PER_SECOND) {
+      long fillingNanos = bufferBytes.getAsInt() * nanos / windowBytes;
+      long behindNanos = TimeUnit.MICROSECONDS.toNanos(leastAgeMicros);
+      if (behindNanos > Math.max(BEHIND_NANOS, fillingNanos)) {
+        spellEndNanos = nowNanos + SPELL_NANOS;
+      }
+      // A delay that cannot fill the buffer joins nothing.
+      if (nowNanos - spellEndNanos < 0 && fillingNanos <= MAX_DELAY_NANOS) {
+        delayNanos =
+            Math.clamp(behindNanos, fillingNanos, Math.min(MAX_DELAY_NANOS, 2 * fillingNanos));
+      }
     }
-    delayNanos =
-        isFlood && nowNanos - spellEndNanos < 0
-            ? Math.min(MAX_DELAY_NANOS, fillingNanos(nanos))
-            : 0;
     windowNanos = nowNanos;
     windowBytes = 0;
     windowMessages = 0;
     leastAgeMicros = Long.MAX_VALUE;
-  }
-
-  /** The buffer's size is not known here, so a sender that is far behind gets the longest. */
-  private long fillingNanos(long nanos) {
-    return Math.clamp(
-        TimeUnit.MICROSECONDS.toNanos(leastAgeMicros),
-        PacedSockets.LEAST_HELD_BYTES * nanos / windowBytes,
-        PacedSockets.MOST_HELD_BYTES * nanos / windowBytes);
   }
 }

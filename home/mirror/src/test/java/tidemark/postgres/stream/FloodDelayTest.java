@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class FloodDelayTest {
   private static final int MESSAGE_BYTES = 50;
 
-  private final FloodDelay delay = new FloodDelay(0);
+  private int bufferBytes = 64 << 10;
+  private final FloodDelay delay = new FloodDelay(0, () -> bufferBytes);
   private long nowNanos;
 
   @Test
@@ -24,10 +25,21 @@ class FloodDelayTest {
 
   @Test
   void aFloodOfShortMessagesFillsTheBufferUntilTheSenderHasKeptUpForAWhile() {
-    assertEquals(13, millisHeldAfter(1, 100_000, 10));
-    assertEquals(52, millisHeldAfter(1, 100_000, 500));
+    assertEquals(15, millisHeldAfter(1, 100_000, 15));
+    assertEquals(26, millisHeldAfter(1, 100_000, 500));
     assertEquals(13, millisHeldAfter(2, 100_000, 1));
     assertEquals(0, millisHeldAfter(2, 100_000, 1));
+  }
+
+  @Test
+  void aSenderThatIsLessBehindThanTheDelayWouldPutItIsNotHeldBack() {
+    assertEquals(0, millisHeldAfter(1, 30_000, 10));
+  }
+
+  @Test
+  void aBufferThatTheLongestDelayCannotFillGetsNoDelay() {
+    bufferBytes = 512 << 10;
+    assertEquals(0, millisHeldAfter(1, 100_000, 500));
   }
 
   private long millisHeldAfter(int seconds, int messagesPerSecond, int millisBehind) {

@@ -1,5 +1,9 @@
 package tidemark.postgres.connect;
 
+import java.io.UncheckedIOException;
+
+import java.net.SocketException;
+
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.sql.SQLException;
@@ -30,6 +34,7 @@ public final class CopyReader {
   private final Consumer<String> onNotice;
 
   private int unreadBytes;
+  private int noticeBytes;
 
   public CopyReader(Link link, CopyOut copy) {
     this(link, copy, _ -> {});
@@ -60,6 +65,7 @@ public final class CopyReader {
     try {
       socket.skip(unreadBytes);
       unreadBytes = 0;
+      noticeBytes = 0;
       takeAsides(socket);
       if (socket.peekChar() != 'd') {
         return copy.readFromCopy();
@@ -79,6 +85,7 @@ public final class CopyReader {
       boolean isNotice = in.receiveChar() == 'N';
       String fields = in.receiveString(in.receiveInteger4() - Integer.BYTES);
       if (isNotice) {
+        noticeBytes += fields.length();
         onNotice.accept(
             Objects.requireNonNullElse(new ServerErrorMessage(fields).getMessage(), ""));
       }
@@ -102,6 +109,21 @@ public final class CopyReader {
 
   private static SQLException failure(IOException cause) {
     return new SQLException("the connection has failed: " + cause.getMessage(), "08006", cause);
+  }
+
+  /** Of the notices that came just before the last message. */
+  public int noticeBytes() {
+    return noticeBytes;
+  }
+
+  /** What the socket's buffer holds at most just now. */
+  public int bufferBytes() {
+    try {
+      // Java reports half of what the kernel has allowed.
+      return 2 * Objects.requireNonNull(socket).getSocket().getReceiveBufferSize();
+    } catch (SocketException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Whether the last message was too long, so that only its start was given. */

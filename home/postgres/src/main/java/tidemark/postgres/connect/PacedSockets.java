@@ -25,9 +25,9 @@ public final class PacedSockets extends ProbedSockets {
   private static final long BUSY_PAUSE_NANOS = Scheduler.MILLIS;
 
   /** What the buffer holds beside the server. */
-  public static final int LEAST_HELD_BYTES = 64 << 10;
+  private static final int LEAST_HELD_BYTES = 64 << 10;
 
-  public static final int MOST_HELD_BYTES = 1 << 20;
+  private static final int MOST_HELD_BYTES = 1 << 20;
 
   /**
    * The buffer lets so much cross in each millisecond of a calm round trip. That is five times what
@@ -39,7 +39,7 @@ public final class PacedSockets extends ProbedSockets {
   private static final int JOINED_BYTES = LEAST_HELD_BYTES / 4;
 
   /** For a round trip. From far away any size would limit the stream, so the kernel chooses. */
-  static OptionalInt bufferBytes(long tripNanos) {
+  private static OptionalInt bufferBytes(long tripNanos) {
     long bytes = Math.max(LEAST_HELD_BYTES, tripNanos * BYTES_PER_MILLI / Scheduler.MILLIS);
     return bytes <= MOST_HELD_BYTES ? OptionalInt.of((int) bytes) : OptionalInt.empty();
   }
