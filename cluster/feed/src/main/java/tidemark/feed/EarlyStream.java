@@ -91,12 +91,17 @@ final class EarlyStream implements EarlyFrame.Outlet {
   }
 
   private void flushSoon() {
-    long waitNanos = pacedNanos + LEAST_INTERVAL_NANOS - scheduler.nowNanos();
+    long waitNanos = pacedNanos + intervalNanos() - scheduler.nowNanos();
     if (waitNanos > 0) {
       scheduler.schedule(waitNanos, this::flush);
     } else {
       flush();
     }
+  }
+
+  /** One thread sends to all sites, and carries the replies too. So the sites share one pace. */
+  private long intervalNanos() {
+    return LEAST_INTERVAL_NANOS * Math.max(1, wantedUntilNanos.size());
   }
 
   private void flush() {
@@ -107,8 +112,7 @@ final class EarlyStream implements EarlyFrame.Outlet {
     }
     long sentNanos = scheduler.nowNanos();
     pacedNanos =
-        Math.max(
-            pacedNanos + LEAST_INTERVAL_NANOS, sentNanos - SAVED_INTERVALS * LEAST_INTERVAL_NANOS);
+        Math.max(pacedNanos + intervalNanos(), sentNanos - SAVED_INTERVALS * intervalNanos());
     wantedUntilNanos.values().removeIf(untilNanos -> untilNanos - sentNanos <= 0);
     byte[] message = FeedCodec.encode(new Early(history.epochs().current(), frame));
     for (Peer relay : leases.streaming()) {

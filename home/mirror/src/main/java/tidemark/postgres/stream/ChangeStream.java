@@ -202,7 +202,9 @@ public final class ChangeStream implements AutoCloseable {
       room.acquire(weight(commit));
       commits.add(commit);
     }
-    long waitNanos = delay.nanosAfter(reader.noticeBytes() + message.limit(), message.getLong(SENT_AT), nowNanos);
+    long waitNanos =
+        delay.nanosAfter(
+            reader.noticeBytes() + message.limit(), message.getLong(SENT_AT), nowNanos);
     if (waitNanos > 0) {
       LockSupport.parkNanos(waitNanos);
     }

@@ -1,16 +1,15 @@
 package tidemark.postgres.stream;
 
-import java.util.function.IntSupplier;
-
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import tidemark.core.Scheduler;
 
 /**
  * Keeps the reader a little behind a server that cannot keep up with a flood. PostgreSQL writes
  * each message to its socket by itself, and sending a packet for each costs it more than decoding
- * does. While the reader's buffer stays full, the server's kernel joins them. Readers at the sites wait
- * for the stream, so it is delayed only once the sender is further behind than the delay would put it. See
- * journal/the-brief-s-whole-load.md.
+ * does. While the reader's buffer stays full, the server's kernel joins them. Readers at the sites
+ * wait for the stream, so it is delayed only once the sender is further behind than the delay would
+ * put it. See journal/the-brief-s-whole-load.md.
  */
 final class FloodDelay {
   private static final long MAX_DELAY_NANOS = 60 * Scheduler.MILLIS;

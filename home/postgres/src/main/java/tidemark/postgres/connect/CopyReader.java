@@ -1,11 +1,9 @@
 package tidemark.postgres.connect;
 
-import java.io.UncheckedIOException;
-
-import java.net.SocketException;
-
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
+import java.net.SocketException;
 import java.sql.SQLException;
 import java.util.Objects;
 import java.util.function.Consumer;

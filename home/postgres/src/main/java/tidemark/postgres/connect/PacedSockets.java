@@ -1,12 +1,11 @@
 package tidemark.postgres.connect;
 
-import java.util.OptionalInt;
-
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
 import java.net.SocketAddress;
+import java.util.OptionalInt;
 import java.util.concurrent.locks.LockSupport;
 import tidemark.core.Scheduler;
 
