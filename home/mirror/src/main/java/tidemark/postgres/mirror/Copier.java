@@ -166,8 +166,12 @@ final class Copier implements AutoCloseable {
     turns.add(new ComparisonTurns.LongStep(leaves, stepsLeft, () -> run(reading, step)));
   }
 
+  boolean isContested() {
+    return turns.isContested();
+  }
+
   private void countReads() {
-    if (!turns.isContested()) {
+    if (!isContested()) {
       return;
     }
     Link link = null;

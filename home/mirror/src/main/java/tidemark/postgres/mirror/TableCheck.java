@@ -57,6 +57,7 @@ final class TableCheck {
   // Guarded by this.
   private final ArrayDeque<Selection> unread = new ArrayDeque<>();
   private List<Selection> ranges = List.of();
+  private int comparedRanges;
   private int busyLanes;
   private final ArrayDeque<Stretch> unswept = new ArrayDeque<>();
 
@@ -142,7 +143,10 @@ final class TableCheck {
         () -> runAll(this::nextRange, () -> afterSeal(this::seekExtraRows)));
   }
 
-  /** Changed rows lie together, so a step takes no more ranges once it has found many. */
+  /**
+   * Changed rows lie together, so a step takes no more ranges once it has found many. Nor does it
+   * while several tables wait for a turn.
+   */
   private Copier.@Nullable Step nextRange() {
     List<Selection> taken = new ArrayList<>();
     if (!takeRange(taken)) {
@@ -150,7 +154,9 @@ final class TableCheck {
     }
     return link -> {
       try (Findings findings = newFindings()) {
-        for (int i = 0; i < taken.size() || (!findings.areMany() && takeRange(taken)); i++) {
+        for (int i = 0;
+            i < taken.size() || (!findings.areMany() && !copier.isContested() && takeRange(taken));
+            i++) {
           compareRange(link, taken.get(i), findings);
         }
         report(findings);
@@ -172,6 +178,9 @@ final class TableCheck {
     if (mirrored.hasLeaf(range.leaf())) {
       PageReader.lock(link, range.leaf());
       compare(link, range, findings, newKeyNoter(), /* reportsAll= */ false);
+    }
+    synchronized (this) {
+      comparedRanges++;
     }
   }
 
@@ -416,14 +425,14 @@ final class TableCheck {
           comparison.trustsStore()
               ? List.of()
               : leaves.stream().map(leaf -> leaf.table().oid()).toList();
-      copier.scheduleLong(comparison, awaited, unread.size() / RANGES_PER_STEP, timed);
+      copier.scheduleLong(comparison, awaited, Math.max(0, ranges.size() - comparedRanges), timed);
     } else {
       copier.schedule(comparison, 0, timed);
     }
   }
 
   private synchronized boolean hasLongSteps() {
-    return isUrgent && ranges.size() > RANGES_PER_STEP;
+    return isUrgent && ranges.size() > 1;
   }
 
   private long restNanos(long queryNanos, long atHomeNanos) {
