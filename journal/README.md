@@ -124,6 +124,7 @@ model, which had not written the code in question.
 - [Packing a block once](packing-once.md)
 - [What a hit costs](hit-path.md)
 - [What a read costs in front of PostgreSQL](cost-of-a-routed-read.md)
+- [The read path's roofline](the-read-paths-roofline.md)
 - [Where a cache's processor time goes](cache-cpu.md)
 - [One process to a machine](threads.md)
 - [What makes the tail](tail.md)

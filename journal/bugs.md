@@ -177,6 +177,7 @@ among [the known issues](../docs/known-issues.md).
 - [A read missed a write through a cache that its site did not know](bug-write-through-an-unknown-cache.md)
 - [A read of another table freed a batch's refused save](bug-batch-freed-by-another-table.md)
 - [A read queued as the write that had its name before](bug-read-queued-as-a-write.md)
+- [A read that came with its save freed the row](bug-read-that-came-with-its-save.md)
 - [A read that had waited for home took over 5 s if home was lost again](bug-late-after-two-faults.md)
 - [A read waited for as long as a standby's process was paused](bug-paused-backend-of-a-standby.md)
 - [A rebuild took a replica's replay for a fast clock](bug-rebuild-took-replay-for-fast-clock.md)
