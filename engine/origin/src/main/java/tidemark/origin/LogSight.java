@@ -15,6 +15,8 @@ import tidemark.sql.footprint.TablePart;
 /**
  * A cache's log as one read finds it. It tells a session what it may know of the {@link LogPoint}.
  *
+ * @param history the cache's own name for the line of commits that it holds
+ * @param epoch the last of that line's {@link Epochs}, by which home knows it
  * @param floorTs what the read must reflect, which the log may not have reached yet
  * @param isFloorProved false if it would take a trip home to say how fresh is fresh enough
  * @param early the early changes, if the log is short of the floor and they are whole up to there.
@@ -22,6 +24,7 @@ import tidemark.sql.footprint.TablePart;
  */
 public record LogSight(
     UUID history,
+    UUID epoch,
     LogPoint point,
     Catalog catalog,
     long floorTs,

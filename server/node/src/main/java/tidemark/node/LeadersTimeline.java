@@ -3,6 +3,7 @@ package tidemark.node;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -10,6 +11,7 @@ import tidemark.core.Scheduler;
 import tidemark.gateway.tokens.Timeline;
 import tidemark.net.Network;
 import tidemark.net.Peer;
+import tidemark.passthrough.wire.SavedRows;
 
 /** Takes a gateway's calls for haste to the leading home node, which alone can start a seal. */
 final class LeadersTimeline implements Timeline {
@@ -75,6 +77,11 @@ final class LeadersTimeline implements Timeline {
     } else {
       own.hurryTo(site, token);
     }
+  }
+
+  @Override
+  public void proveUnchanged(SavedRows rows, long token, Consumer<Boolean> then) {
+    own.proveUnchanged(rows, token, then);
   }
 
   @Override

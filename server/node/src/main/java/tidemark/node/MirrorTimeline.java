@@ -1,7 +1,9 @@
 package tidemark.node;
 
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -11,12 +13,18 @@ import tidemark.gateway.tokens.Timeline;
 import tidemark.log.Frame;
 import tidemark.origin.CommitLog;
 import tidemark.origin.Database;
+import tidemark.passthrough.wire.SavedRows;
 import tidemark.postgres.accord.Offsets;
 import tidemark.postgres.mirror.Mirror;
 
 /** Follows a mirror for the pool, which asks from a thread of its own. */
 public final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   private static final long TIMING_PERIOD_NANOS = 100 * Scheduler.MILLIS;
+
+  /** A mirror that is later than this is in trouble, and the site may have a better log. */
+  private static final long MAX_PROOF_NANOS = 50 * Scheduler.MILLIS;
+
+  private record Question(SavedRows rows, long token, Consumer<Boolean> then) {}
 
   private final Scheduler scheduler;
   private final Database database;
@@ -29,6 +37,11 @@ public final class MirrorTimeline implements Timeline, CommitLog.LogListener {
 
   /** For each site that waits for an expected seal, its highest token. */
   private final Map<String, Long> awaited = new HashMap<>();
+
+  private final RowStamps stamps = new RowStamps();
+
+  /** Those that wait for the log. Each holds one of the pool's connections. */
+  private final Set<Question> questions = new LinkedHashSet<>();
 
   private int expectedSeals;
   private long timedNanos;
@@ -95,6 +108,40 @@ public final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   @Override
   public void onFrame(Frame frame) {
     catchUp();
+    stamps.onFrame(frame, Objects.requireNonNull(database.history()).epochs().current());
+    questions.removeIf(this::tryToAnswer);
+  }
+
+  @Override
+  public void onBreak() {
+    stamps.onBreak();
+  }
+
+  @Override
+  public void proveUnchanged(SavedRows rows, long token, Consumer<Boolean> then) {
+    Question question = new Question(rows, token, then);
+    scheduler.execute(
+        () -> {
+          if (!tryToAnswer(question)) {
+            questions.add(question);
+            scheduler.schedule(MAX_PROOF_NANOS, () -> giveUp(question));
+          }
+        });
+  }
+
+  private boolean tryToAnswer(Question question) {
+    boolean mayHaveChanged = stamps.mayHaveChanged(question.rows);
+    if (!mayHaveChanged && stamps.closedTs() < question.token) {
+      return false;
+    }
+    question.then.accept(!mayHaveChanged);
+    return true;
+  }
+
+  private void giveUp(Question question) {
+    if (questions.remove(question)) {
+      question.then.accept(false);
+    }
   }
 
   private void catchUp() {

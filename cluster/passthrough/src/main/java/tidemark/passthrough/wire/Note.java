@@ -320,6 +320,8 @@ public sealed interface Note {
    * @param awaitsReads whether it is not to run until the site has judged its earlier reads. The
    *     log cannot tell a migration from one that they have missed in the same seal, and a write
    *     would hold its rows' locks for that round trip.
+   * @param saved if home's log shows that these have not changed, it need not wait for the site,
+   *     and its targets are spared
    */
   record Suspects(
       long id,
@@ -328,10 +330,25 @@ public sealed interface Note {
       List<Long> spared,
       List<StaleRows> rows,
       Map<Long, Set<Long>> partitions,
-      boolean awaitsReads)
+      boolean awaitsReads,
+      @Nullable SavedRows saved)
       implements Note {
-    public Suspects awaitingReads() {
-      return new Suspects(id, tables, targets, spared, rows, partitions, true);
+    public Suspects awaitingReads(@Nullable SavedRows unless) {
+      return new Suspects(id, tables, targets, spared, rows, partitions, true, unless);
+    }
+
+    /** The same, if any change to these tables has to be rechecked. */
+    public Suspects doubting(List<Long> some) {
+      if (some.isEmpty()) {
+        return this;
+      }
+      List<Long> all = Stream.concat(some.stream(), tables.stream()).distinct().toList();
+      List<Long> others = spared.stream().filter(table -> !some.contains(table)).toList();
+      return new Suspects(id, all, targets, others, rows, partitions, awaitsReads, saved);
+    }
+
+    public Suspects sparingTargets() {
+      return new Suspects(id, tables, targets, targets, rows, partitions, false, null);
     }
 
     private void writeFields(ByteWriter out) {
@@ -343,7 +360,10 @@ public sealed interface Note {
           partitions.entrySet(),
           (each, to) ->
               to.varLong(each.getKey()).list(each.getValue(), (oid, o) -> o.varLong(oid)));
-      out.bool(awaitsReads);
+      out.bool(awaitsReads).bool(saved != null);
+      if (saved != null) {
+        saved.writeTo(out);
+      }
     }
 
     private static Suspects readFields(ByteReader in) {
@@ -357,7 +377,8 @@ public sealed interface Note {
               .list(from -> Map.entry(from.varLong(), Set.copyOf(from.list(ByteReader::varLong))))
               .stream()
               .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (_, last) -> last)),
-          in.bool());
+          in.bool(),
+          in.bool() ? SavedRows.readFrom(in) : null);
     }
   }
 

@@ -16,6 +16,7 @@ import tidemark.gateway.verdict.Review;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.SavedRows;
 import tidemark.pgclient.connection.ServerConnection;
 import tidemark.pgclient.effects.Code;
 import tidemark.pgclient.effects.Effect;
@@ -559,6 +560,21 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
                 owner.proceed();
               }
             });
+  }
+
+  /** Asks the mirror whether some rows have stayed the same up to a token. */
+  void proveUnchanged(SavedRows rows, long token, Consumer<Boolean> then) {
+    tasks.begin(InternalTasks.Kind.PROOF);
+    Consumer<Boolean> resume =
+        isUnchanged -> {
+          if (connection.isOpen()) {
+            then.accept(isUnchanged);
+            tasks.end(InternalTasks.Kind.PROOF);
+            owner.proceed();
+          }
+        };
+    pool.timeline.proveUnchanged(
+        rows, token, isUnchanged -> pool.scheduler.execute(() -> resume.accept(isUnchanged)));
   }
 
   @Override

@@ -14,6 +14,8 @@ final class InternalTasks {
     OBJECTION,
     /** It waits for the site to say which rows a write must not have changed. */
     RECHECK,
+    /** It waits for the mirror to say whether a write's rows have changed. */
+    PROOF,
     /** It is finding out what a transaction has done, or has done so far. */
     VERDICT
   }

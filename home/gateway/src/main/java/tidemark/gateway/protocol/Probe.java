@@ -21,6 +21,7 @@ import tidemark.gateway.probe.RowSearch;
 import tidemark.gateway.verdict.Transcript;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.SavedRows;
 import tidemark.passthrough.wire.StaleRows;
 import tidemark.pgclient.connection.ServerConnection;
 import tidemark.pgclient.effects.Consequences;
@@ -123,6 +124,10 @@ final class Probe {
 
   private long position;
   private long positionToken;
+
+  /** The id of the suspects that asked for that token. */
+  private long positionId;
+
   private long taggedRows;
   private boolean endsWithWrite;
   private boolean owesPosition;
@@ -223,12 +228,36 @@ final class Probe {
     if (stage == Stage.READY && awaitsReads && !exchange.skips()) {
       if (exchange.isDrained()) {
         awaitsReads = false;
-        subject = Subject.WAITING_STATEMENT;
-        askSite(List.of(), false, Note.Touched.Stage.AWAITING_READS);
+        awaitReads();
       }
       return false;
     }
     return true;
+  }
+
+  /** The mirror takes milliseconds to clear rows that nobody has changed, and the site a trip. */
+  private void awaitReads() {
+    SavedRows saved = suspects().saved();
+    if (saved == null || positionToken == 0 || positionId != suspects().id()) {
+      askSiteAboutReads();
+      return;
+    }
+    pool.timeline.hurryTo(site, positionToken);
+    exchange.proveUnchanged(
+        saved,
+        positionToken,
+        isUnchanged -> {
+          if (isUnchanged) {
+            suspects = suspects().sparingTargets();
+          } else {
+            askSiteAboutReads();
+          }
+        });
+  }
+
+  private void askSiteAboutReads() {
+    subject = Subject.WAITING_STATEMENT;
+    askSite(List.of(), false, Note.Touched.Stage.AWAITING_READS);
   }
 
   private void countBefore() {
@@ -294,6 +323,7 @@ final class Probe {
   }
 
   private void tellPosition(long id, long at) {
+    positionId = id;
     positionToken = pool.tokens.exactly(connection.residue().server, at);
     if (positionToken != 0) {
       exchange.releaseCompletion();

@@ -1,6 +1,8 @@
 package tidemark.gateway.tokens;
 
 import java.util.Set;
+import java.util.function.Consumer;
+import tidemark.passthrough.wire.SavedRows;
 
 /**
  * What the gateway gains by a mirror, which may be far behind or missing. Called on the pool's
@@ -27,6 +29,14 @@ public interface Timeline {
 
   /** As {@link #hurry}, but an expected seal will do if it reaches this token. */
   void hurryTo(String site, long token);
+
+  /**
+   * Says soon, on any thread, whether the log reaches a token with no change to these rows since
+   * their timestamp. False means only that it cannot be shown.
+   */
+  default void proveUnchanged(SavedRows rows, long token, Consumer<Boolean> then) {
+    then.accept(false);
+  }
 
   /** Names the server processes that only seem to be restoring a dump, and hold the mirror back. */
   default void setIdleRestores(Set<Integer> processes) {}

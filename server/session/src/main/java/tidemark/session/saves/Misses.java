@@ -129,7 +129,7 @@ final class Misses {
   }
 
   /** A table that home is comparing keeps its place in the catalog, but its log has gaps. */
-  private static boolean isServed(@Nullable Target table, LogSight sight) {
+  static boolean isServed(@Nullable Target table, LogSight sight) {
     Definitions.Schema schema =
         table == null ? null : Definitions.of(sight.catalog()).schemas().get(table.schema());
     return table != null

@@ -26,6 +26,7 @@ public final class ReadSweep {
 
   final Backend backend;
   final SharedReads shared;
+  final LowestLabel lowestLabel = new LowestLabel();
   private final EventExecutor loop;
   private final LongSupplier clock;
   private final ArrayDeque<Entry> unresolved = new ArrayDeque<>();
@@ -68,6 +69,7 @@ public final class ReadSweep {
       oldestNanos = read.answeredNanos();
       resolvedBeforeNanos = shared.resolvedBeforeNanos(read.answeredNanos());
     }
+    lowestLabel.onAdded(read.history(), read.throughTs());
     unresolved.add(new Entry(session, read));
     added++;
     sweepIn(PERIOD_NANOS);
@@ -118,6 +120,7 @@ public final class ReadSweep {
         break;
       }
       unresolved.remove();
+      lowestLabel.onOldestRemoved();
     }
     oldestNanos = unresolved.isEmpty() ? null : unresolved.element().read.answeredNanos();
     resolvedBeforeNanos = shared.resolvedBeforeNanos(nowNanos);

@@ -16,7 +16,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Promises;
 import tidemark.core.Scheduler;
+import tidemark.origin.LogSight;
+import tidemark.origin.Read;
 import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.SavedRows;
 import tidemark.passthrough.wire.StaleRows;
 import tidemark.sql.imprint.Targets.Target;
 
@@ -105,13 +108,16 @@ public final class SessionWrites {
             message.onlyReads,
             message.migrates,
             message.cameNanos);
-    Note.Suspects suspects = suspectsOf(sent, Set.of());
+    // These two come first, since a read's marks are published just before it counts as resolved.
+    List<Long> inDoubt = tablesInDoubt(sent);
+    SavedRows saved = message.commitsAlone && !inDoubt.isEmpty() ? savedRowsOf(sent) : null;
+    Note.Suspects known = knownSuspectsOf(sent, Set.of());
+    Note.Suspects suspects = known.doubting(inDoubt);
     // Its commit would wait a round trip for the site, and other writers of its rows with it.
     if (message.commitsAlone
-        && !suspects.spared().containsAll(suspects.targets())
-        && sent.writes.stream().anyMatch(Write::locksKnownRows)
-        && awaitsReads(sent)) {
-      suspects = suspects.awaitingReads();
+        && !inDoubt.isEmpty()
+        && sent.writes.stream().anyMatch(Write::locksKnownRows)) {
+      suspects = suspects.awaitingReads(known.spared().containsAll(known.targets()) ? saved : null);
     }
     // The position keeps this write from passing for one that the cache's earlier reads missed.
     if (suspects.tables().isEmpty()
@@ -122,6 +128,30 @@ public final class SessionWrites {
     }
     underWay.add(sent);
     return suspects;
+  }
+
+  /**
+   * What lets home judge an update without the site; null if it cannot. Only the first of a
+   * pipeline has any, since each would wait for a seal and one round trip does for all.
+   */
+  private @Nullable SavedRows savedRowsOf(Sent sent) {
+    Write write = sent.writes.size() == 1 && underWay.isEmpty() ? sent.writes.getFirst() : null;
+    List<byte[]> keys = write == null ? null : write.updatedKeys();
+    LogSight sight = reads.sweep.backend.sight(0, Read.MAX_STALENESS_NANOS);
+    if (write == null
+        || keys == null
+        || keys.size() > MAX_EARLY_ROWS
+        || sight == null
+        || !Misses.isServed(write.target(), sight)
+        || !write.target().table().equals(sight.catalog().tableOfIndex(write.target().id()))) {
+      return null;
+    }
+    long afterTs = Math.min(sight.closedTs(), shared.lowestLabelIn(sight.history()));
+    // The sweep gives up on a read that an open transaction still holds.
+    for (SiteRead read : reads.unresolved()) {
+      afterTs = Math.min(afterTs, read.history().equals(sight.history()) ? read.throughTs() : 0);
+    }
+    return new SavedRows(sight.epoch(), afterTs, write.target().id(), keys);
   }
 
   /** Whether a read of any of the cache's sessions from before it has yet to be resolved. */
@@ -241,6 +271,12 @@ public final class SessionWrites {
    * @param sideTables those that the statement is expected to change besides its own
    */
   private Note.Suspects suspectsOf(Sent sent, Set<Long> sideTables) {
+    List<Long> inDoubt = tablesInDoubt(sent);
+    return knownSuspectsOf(sent, sideTables).doubting(inDoubt);
+  }
+
+  /** They would be all if the unresolved reads proved to have got none of its own rows wrong. */
+  private Note.Suspects knownSuspectsOf(Sent sent, Set<Long> sideTables) {
     List<Long> targets = sent.writes.stream().map(it -> it.target().oid()).distinct().toList();
     Set<Long> tables = new LinkedHashSet<>();
     Set<Long> spared = new HashSet<>(targets);
@@ -249,7 +285,6 @@ public final class SessionWrites {
           tables.add(table);
           spared.remove(table);
         };
-    tablesInDoubt(sent).forEach(doubt::accept);
     Map<Long, Set<Long>> partitions = new HashMap<>(0);
     for (SiteRead read : reads.unresolved()) {
       read.forEachTable(
@@ -292,7 +327,8 @@ public final class SessionWrites {
         targets.stream().filter(spared::contains).toList(),
         toProbe(found, /* isUpToDate= */ false),
         partitions,
-        sent.migrates && followsUnresolvedRead(sent));
+        sent.migrates && followsUnresolvedRead(sent),
+        null);
   }
 
   /** A stale row can leave its table with its partition, and only the site knows where it was. */

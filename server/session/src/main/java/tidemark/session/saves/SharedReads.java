@@ -3,6 +3,7 @@ package tidemark.session.saves;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -131,6 +132,11 @@ public final class SharedReads {
       oldest = own != null && own - oldest < 0 ? own : oldest;
     }
     return oldest;
+  }
+
+  /** Every unresolved read has all of that history's commits up to this. */
+  long lowestLabelIn(UUID history) {
+    return sweeps.stream().mapToLong(it -> it.lowestLabel.in(history)).min().orElseThrow();
   }
 
   /** Null unless the role has read that table by key. */

@@ -72,6 +72,12 @@ public record Write(
     return imprints != null && !imprints.stream().allMatch(Imprint::isInsert);
   }
 
+  /** The keys of all the rows that it may change, if it only updates rows that keep them. */
+  @Nullable List<byte[]> updatedKeys() {
+    Imprint only = imprints == null || imprints.size() != 1 ? null : imprints.getFirst();
+    return only == null || only.isInsert() || only.mayRemoveKeys() ? null : only.updatedKeys();
+  }
+
   private boolean mayInsert() {
     return imprints == null || imprints.stream().anyMatch(Imprint::isInsert);
   }

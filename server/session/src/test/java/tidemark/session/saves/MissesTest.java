@@ -51,7 +51,7 @@ class MissesTest {
     SiteRead read =
         new SiteRead(
             extent, List.of(table), new Targets(catalog), HISTORY, READ_TS, 0, 0, 0, false);
-    LogSight sight = new LogSight(HISTORY, log.now(), catalog, PROVED_TS, true, null);
+    LogSight sight = new LogSight(HISTORY, HISTORY, log.now(), catalog, PROVED_TS, true, null);
     return Misses.of(read, sight, PROVED_TS);
   }
 

@@ -115,6 +115,11 @@ public final class Holdings {
     return history.id().equals(otherHistory);
   }
 
+  /** The last that its log is known to have. Any thread may ask. */
+  public UUID epoch() {
+    return branch.epochs().current();
+  }
+
   /** Epochs that have begun since the node joined may have skipped it. Any thread may ask. */
   public boolean hasLost(long token) {
     return history.hasLost(token) || branch.epochs().skips(token);

@@ -8,14 +8,21 @@ import static tidemark.core.Scheduler.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import tidemark.postgres.stream.StreamLimits;
 import tidemark.simulator.postgres.Command;
 import tidemark.simulator.postgres.Postgres;
 import tidemark.simulator.postgres.Query;
 
-/** A write to a row that the site has just read takes a second round trip, to judge that read. */
+/**
+ * A write to a row that the site has just read has to have that read judged. Home does so if its
+ * log shows no change to the row, and otherwise that takes a second round trip.
+ */
 class WatchedRowsTest {
   private static final long TRIP_NANOS = 150 * MILLIS;
   private static final int KEY = 1;
@@ -37,7 +44,7 @@ class WatchedRowsTest {
 
   @ParameterizedTest
   @EnumSource(Line.Form.class)
-  void aSaveHoldsNoLockDuringThatTrip(Line.Form form) {
+  void aSaveHoldsNoLockDuringTheSecondTrip(Line.Form form) {
     var _ = RoutedRun.run(1, _ -> SETUP, run -> play(run, form, /* isPooled= */ false));
   }
 
@@ -47,7 +54,53 @@ class WatchedRowsTest {
     var _ = RoutedRun.run(1, _ -> SETUP, run -> play(run, form, /* isPooled= */ true));
   }
 
-  private static void play(RoutedRun run, Line.Form form, boolean isPooled) {
+  @ParameterizedTest
+  @MethodSource("ways")
+  void theSaveOfAnUnchangedRowTakesOneTrip(Line.Form form, boolean isPooled) {
+    var _ =
+        RoutedRun.run(
+            1,
+            _ -> SETUP,
+            run -> {
+              Client writer = load(run, form, isPooled, () -> {});
+              long sentNanos = run.world.nowNanos();
+              send(run, writer, save(run), form);
+              long nanos = run.world.nowNanos() - sentNanos;
+              assertTrue(nanos < 1.1 * TRIP_NANOS, "took " + nanos / MILLIS + " ms");
+            });
+  }
+
+  @ParameterizedTest
+  @MethodSource("ways")
+  void homeDoesNotClearARowWhoseChangeHasYetToReachItsLog(Line.Form form, boolean isPooled) {
+    var _ =
+        RoutedRun.run(
+            1,
+            _ -> SETUP,
+            run -> {
+              Runnable changeUnseen =
+                  () -> {
+                    Client other = FullPoolTest.connect(run);
+                    other.send(List.of(save(run)), form, reply -> assertNull(reply.error()));
+                    run.world.runFor(TRIP_NANOS / 3);
+                    // It ends a moment after the save has come home.
+                    run.postgres.stallStream(TRIP_NANOS / 3 + TRIP_NANOS / 2 + 20 * MILLIS);
+                    run.world.runFor(TRIP_NANOS / 3);
+                  };
+              List<Line.Reply> replies = new ArrayList<>();
+              load(run, form, isPooled, changeUnseen).send(List.of(save(run)), form, replies::add);
+              assertTrue(run.world.runUntil(() -> !replies.isEmpty(), 5 * SECONDS));
+              assertEquals("40001", Objects.requireNonNull(replies.getFirst().error()).state());
+            });
+  }
+
+  static Stream<Arguments> ways() {
+    return Stream.of(Line.Form.values())
+        .flatMap(form -> Stream.of(Arguments.of(form, false), Arguments.of(form, true)));
+  }
+
+  /** Reads the row in the site, and gives the client that is to save it. */
+  private static Client load(RoutedRun run, Line.Form form, boolean isPooled, Runnable justBefore) {
     run.awaitService();
     Client reader = FullPoolTest.connect(run);
     Client writer = isPooled ? FullPoolTest.connect(run) : reader;
@@ -55,18 +108,24 @@ class WatchedRowsTest {
     send(run, writer, FullPoolTest.write(run, KEY), form);
     send(run, reader, read, form);
     run.world.runFor(3 * SECONDS);
+    justBefore.run();
     send(run, reader, read, form);
     assertEquals("node", reader.line.source);
+    return writer;
+  }
 
+  private static Step save(RoutedRun run) {
     int write = run.context.history().newWrite();
-    Step save =
-        Step.of(
-            new Step.Write(write),
-            Command.UPDATE.template,
-            "t0",
-            Command.UPDATE.arrange(KEY, write));
+    return Step.of(
+        new Step.Write(write), Command.UPDATE.template, "t0", Command.UPDATE.arrange(KEY, write));
+  }
+
+  private static void play(RoutedRun run, Line.Form form, boolean isPooled) {
+    Client writer = load(run, form, isPooled, () -> {});
+    // Home gives up on its own log just before this ends.
+    run.postgres.stallStream(TRIP_NANOS / 2 + 55 * MILLIS);
     List<Line.Reply> replies = new ArrayList<>();
-    writer.send(List.of(save), form, replies::add);
+    writer.send(List.of(save(run)), form, replies::add);
     long lockedNanos = 0;
     for (long nanos = 0; nanos < 5 * TRIP_NANOS / 2; nanos += MILLIS) {
       run.world.runFor(MILLIS);
