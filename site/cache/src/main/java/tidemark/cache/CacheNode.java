@@ -271,7 +271,13 @@ public final class CacheNode implements Backend {
             ? held.early.pointOver(frontier.catalog().version(), frontier.ts(), floor.ts())
             : null;
     return new LogSight(
-        held.history.id(), held.epoch(), frontier.point(), frontier.catalog(), floor.ts(), floor.proved(), early);
+        held.history.id(),
+        held.epoch(),
+        frontier.point(),
+        frontier.catalog(),
+        floor.ts(),
+        floor.proved(),
+        early);
   }
 
   @Override

@@ -25,7 +25,8 @@ class CatchUpTest {
   void anAnswerWaitsForItsTokenUnlessTheLogHasStalledOrItsTimeIsUp(
       long logTs, boolean isFresh, long patienceMillis, long millis, boolean isOver) {
     var point = new LogView(logTs, Catalog.EMPTY, 1 << 20, () -> 0).frontier().point();
-    LogSight sight = new LogSight(new UUID(0, 0), new UUID(0, 0), point, Catalog.EMPTY, 0, isFresh, null);
+    LogSight sight =
+        new LogSight(new UUID(0, 0), new UUID(0, 0), point, Catalog.EMPTY, 0, isFresh, null);
     assertEquals(
         isOver, new CatchUp(100, 0, patienceMillis * MILLIS).isOver(sight, millis * MILLIS));
   }
