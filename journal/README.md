@@ -21,6 +21,7 @@ model, which had not written the code in question.
 - [Noticing a change to the catalog without reading it](tripwires.md)
 - [Learning of the catalog's changes from the stream](catalog-in-the-stream.md)
 - [Reading a large catalog by parts](catalog-by-parts.md)
+- [What a migration costs among thousands of tables](a-migration-among-thousands.md)
 - [The time of a seal, and whether a mirror needs Raft](time-of-a-seal.md)
 - [The mirror's write path](write-path.md)
 - [A mirror without a quorum](a-mirror-without-a-quorum.md)
@@ -58,6 +59,7 @@ model, which had not written the code in question.
 - [Times that a zone skips](skipped-times.md)
 - [Resuming the mirror before the sites' proofs run out](resuming-the-mirror.md)
 - [Changing the leader before the sites' proofs run out](changing-the-leader.md)
+- [A follower that is ready to lead](a-follower-that-is-ready.md)
 - [Passing statements through to PostgreSQL](pass-through.md)
 - [The gateway's layout](gateway-layout.md)
 - [Who ends the server processes of a gateway that has stalled](a-stalled-gateways-processes.md)

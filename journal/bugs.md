@@ -117,6 +117,7 @@ among [the known issues](../docs/known-issues.md).
 - [A large commit crossed a thin link ten times and more](bug-large-commit-copies.md)
 - [A leader that alone could not reach the promoted standby kept the lead](bug-leader-missed-a-failover.md)
 - [A leader that the sites cannot reach goes on leading (open)](bug-leader-out-of-the-sites-reach.md)
+- [A new leader took every table from the sites](bug-new-leader-withheld-every-table.md)
 - [A leader that woke ended its successor's stream](bug-woken-leader-ended-the-stream.md)
 - [A leader whose disk failed its reads kept the lead](bug-unreadable-disk-kept-the-lead.md)
 - [A leader with a stalled disk, or no path to PostgreSQL, kept the lead](bug-leader-that-does-nothing.md)
