@@ -103,6 +103,7 @@ model, which had not written the code in question.
 - [What a failing write costs other readers](cost-of-an-error.md)
 - [Holding a read against many pending writes](pending-index.md)
 - [No read passes a write](no-read-passes-a-write.md), which [the early changes](early-changes.md) have superseded
+- [Why a reply overtakes its early changes, and the main job's stall](late-early-changes.md)
 - [Leases between the caches of a site](leases-between-neighbours.md)
 - [Neighbours without leases](neighbours-without-leases.md)
 - [Holding the confirmation for the log](holding-the-confirmation.md)

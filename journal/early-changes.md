@@ -81,7 +81,7 @@ Over half of those waits were for a *neighbour's* write, on which no promise res
 since 95d1fd78 a notice binds only once the early changes have named its commit, or after 5 ms. Its one undisturbed run had a
 p99 of 3.97 ms, against 4.2 to 5.2 before, which proves little. We have not measured how much more often a neighbour now
 misses a write. The next steps are to trace late frames, to send them on the threads that the replies use, and to have
-each frame repeat the one before.
+each frame repeat the one before. [The trace](late-early-changes.md) has since explained both this and the stall below.
 
 ## The main job
 
