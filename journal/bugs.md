@@ -74,6 +74,7 @@ among [the known issues](../docs/known-issues.md).
 - [A cut inside a pipeline lost a confirmed setting or lock in silence](bug-state-lost-inside-a-pipeline.md)
 - [A damaged head kept a cache from ever starting](bug-damaged-disk-head.md)
 - [A damaged snapshot made a replacement fail in a loop](bug-damaged-snapshot.md)
+- [A delete removed a row that had come back since its stale read](bug-deleted-row-that-came-back.md)
 - [A direct writer's token crashed the Node helper, and no helper took one](bug-helpers-and-positions.md)
 - [A direct writer's token got 22023 after a PostgreSQL process crashed](bug-direct-token-after-a-crash.md)
 - [A domain that was named like a function gave wrong answers](bug-domain-named-like-a-function.md)

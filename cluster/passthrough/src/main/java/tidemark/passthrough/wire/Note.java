@@ -382,7 +382,10 @@ public sealed interface Note {
     }
   }
 
-  /** How far the WAL had come after those {@link Suspects} arrived, and before their commit. */
+  /**
+   * How far the WAL had come after those {@link Suspects} arrived, and before their commit. One
+   * from before their statement comes first, and one from after it precedes a {@link Touched}.
+   */
   record Position(long id, long token) implements Note {}
 
   /**

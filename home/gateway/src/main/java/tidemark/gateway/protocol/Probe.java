@@ -551,11 +551,17 @@ final class Probe {
     List<Long> touched = Stream.concat(unsure, done.doubtedTables()).distinct().toList();
     if (isRechecked || touched.isEmpty()) {
       end();
-    } else if (subject == Subject.STATEMENT && exchange.endsGroupInBlock()) {
-      askSite(touched, isTagExact, Note.Touched.Stage.ANSWERED);
-    } else {
-      askSite(touched, isTagExact, Note.Touched.Stage.HELD);
+      return;
     }
+    // A row that has gone may have been made again at any time until the statement ran.
+    long afterToken = pool.tokens.exactly(connection.residue().server, after.position());
+    if (afterToken > positionToken) {
+      positionToken = afterToken;
+      owner.tell(new Note.Position(suspects().id(), afterToken).message());
+    }
+    boolean isAnswered = subject == Subject.STATEMENT && exchange.endsGroupInBlock();
+    askSite(
+        touched, isTagExact, isAnswered ? Note.Touched.Stage.ANSWERED : Note.Touched.Stage.HELD);
   }
 
   private void askSite(List<Long> touched, boolean isTagExact, Note.Touched.Stage how) {

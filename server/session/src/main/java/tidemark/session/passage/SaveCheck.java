@@ -42,6 +42,13 @@ final class SaveCheck {
   /** By then the site has stopped answering reads, for want of the same log. */
   private static final long MAX_WAIT_NANOS = Promises.STALENESS_NANOS;
 
+  /** A statement's waits end so long after it came, which leaves time to refuse it and say so. */
+  private static final long DEADLINE_NANOS =
+      Promises.LAST_WAIT_NANOS - LogHold.ERROR_PATIENCE_NANOS;
+
+  /** One that has run for longer than that still gets the time to fetch a lost frame. */
+  private static final long LEAST_WAIT_NANOS = LogHold.ERROR_PATIENCE_NANOS;
+
   private static final Pattern MAKES_NAMES = Pattern.compile("(?i)\\b(?:create|alter)\\b");
 
   /** One that it overlooks can pass for missed by the reads just before it, which loses nothing. */
@@ -261,11 +268,13 @@ final class SaveCheck {
 
   private void maybeRecheck(AwaitingLog waiting, HomeStream toHome) {
     long waitedNanos = client.routing.nowNanos() - waiting.sinceNanos;
+    long leftNanos = writes.cameNanosOf(waiting.touched.id()) + DEADLINE_NANOS - waiting.sinceNanos;
+    boolean mayWait = waitedNanos < Math.clamp(leftNanos, LEAST_WAIT_NANOS, MAX_WAIT_NANOS);
     Note.Recheck recheck =
         waiting.touched.stage() == Note.Touched.Stage.AWAITING_READS
-            ? writes.release(waiting.touched.id(), waitedNanos)
-            : writes.recheck(waiting.touched, waitedNanos < MAX_WAIT_NANOS);
-    if (recheck == null && waitedNanos < MAX_WAIT_NANOS) {
+            ? writes.release(waiting.touched.id(), waitedNanos, mayWait)
+            : writes.recheck(waiting.touched, mayWait);
+    if (recheck == null && mayWait) {
       if (waitedNanos >= HURRY_NANOS && !waiting.hasHurried) {
         stage = new AwaitingLog(waiting.touched, waiting.sinceNanos, true);
         client.routing.backend.hurryLog(writes.positionToken());

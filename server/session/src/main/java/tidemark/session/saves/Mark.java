@@ -97,6 +97,17 @@ record Mark(Target table, Subject subject, Missed missed, Read read, boolean end
       long answeredNanos,
       long transaction) {}
 
+  /** How well the log tells whether a row was there when a statement ran. */
+  enum Presence {
+    /** That does not matter, since the statement cannot remove it. */
+    KEPT,
+    /** The statement has yet to run, so home asks again if the row is gone. */
+    OPEN,
+    LOGGED,
+    /** The log is late, or has a gap for its table. */
+    UNKNOWN
+  }
+
   /** This mark, standing for an earlier one of the same rows too. */
   Mark after(Mark earlier) {
     return new Mark(
@@ -104,7 +115,7 @@ record Mark(Target table, Subject subject, Missed missed, Read read, boolean end
         subject,
         new Missed(
             Math.max(missed.commitTs, earlier.missed.commitTs),
-            Math.max(missed.token, earlier.missed.token),
+            (missed.commitTs >= earlier.missed.commitTs ? missed : earlier.missed).token,
             Math.min(missed.firstToken, earlier.missed.firstToken),
             missed.columns | earlier.missed.columns,
             missed.exists,
@@ -187,29 +198,29 @@ record Mark(Target table, Subject subject, Missed missed, Read read, boolean end
     return missed.columns & read.shown & visible & ~table.keyColumns();
   }
 
-  /**
-   * What home probes for.
-   *
-   * @param mayVanish whether the statement may remove the row. Otherwise another has, if it is
-   *     gone.
-   * @param isUpToDate whether the log had reached the statement when it told if the row exists
-   */
-  List<StaleRows> toProbe(boolean mayVanish, boolean isUpToDate, boolean showsKey) {
-    Kind ifGone = !isUpToDate ? Kind.REMOVABLE : missed.exists ? Kind.EXISTING : Kind.WRITTEN;
+  /** What home probes for. */
+  List<StaleRows> toProbe(Presence presence, boolean showsKey) {
+    List<Kind> kinds =
+        switch (presence) {
+          case KEPT -> List.of(Kind.WRITTEN);
+          case OPEN -> List.of(Kind.REMOVABLE);
+          case LOGGED -> List.of(missed.exists ? Kind.EXISTING : Kind.WRITTEN);
+          case UNKNOWN -> List.of(Kind.EXISTING, Kind.WRITTEN);
+        };
     Index key = table.table().primaryKey();
     boolean isPlain =
         key.forms().stream().allMatch(KeyForm::isPlain)
             && key.columns().stream().noneMatch(position -> columnAt(position).isHidden());
     return switch (subject) {
       case Row row when isPlain ->
-          List.of(
-              toProbe(
-                  key.columns(),
-                  Keys.decode(row.key),
-                  mayVanish ? ifGone : Kind.WRITTEN,
-                  showsKey));
+          kinds.stream()
+              .map(kind -> toProbe(key.columns(), Keys.decode(row.key), kind, showsKey))
+              .toList();
       // Any row may be that one. If it has gone, only a row that is like it can bring it back.
-      case Row _ -> missed.exists ? List.of(wholeTable(Kind.EXISTING)) : List.of();
+      case Row _ ->
+          missed.exists || presence == Presence.UNKNOWN
+              ? List.of(wholeTable(Kind.EXISTING))
+              : List.of();
       case NewRow like -> List.of(toProbe(like.columns, like.values, Kind.INSERTED, showsKey));
       case Unnamed _ -> List.of(wholeTable(Kind.EXISTING), wholeTable(Kind.INSERTED));
     };

@@ -311,6 +311,18 @@ public final class SessionReads {
     return sight != null && sight.closedTs() >= ts;
   }
 
+  /** Whether the log has every change to a marked row since the commit that was missed. */
+  Mark.Presence presenceOf(Mark mark) {
+    LogSight sight = sweep.backend.sight(0, Read.MAX_STALENESS_NANOS);
+    KeyChange last = lastChangeOf(mark);
+    if (sight == null || last == null || !Misses.isServed(mark.table(), sight)) {
+      return Mark.Presence.UNKNOWN;
+    }
+    List<?> bulks =
+        sight.point().bulksBetween(last.indexId(), last.commitTs() - 1, sight.closedTs());
+    return bulks != null && bulks.isEmpty() ? Mark.Presence.LOGGED : Mark.Presence.UNKNOWN;
+  }
+
   /** A row that another has deleted since would otherwise seem deleted by the write. */
   Mark upToDate(Mark mark) {
     KeyChange change = mark.subject() instanceof Mark.Row ? lastChangeOf(mark) : null;

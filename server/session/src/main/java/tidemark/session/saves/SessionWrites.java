@@ -8,13 +8,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.Promises;
 import tidemark.core.Scheduler;
 import tidemark.origin.LogSight;
 import tidemark.origin.Read;
@@ -205,12 +205,13 @@ public final class SessionWrites {
    * the log it runs all the same. Those reads may then count a migration as missed, and a write is
    * rechecked before its commit.
    */
-  public Note.@Nullable Recheck release(long id, long waitedNanos) {
+  public Note.@Nullable Recheck release(long id, long waitedNanos, boolean mayWait) {
     Sent sent = skipTo(id);
     var _ = reads.resolveAll();
     if (sent != null
+        && mayWait
         && (sent.migrates
-            ? waitedNanos < Promises.STALENESS_NANOS && followsUnresolvedRead(sent)
+            ? followsUnresolvedRead(sent)
             : waitedNanos < WRITE_PATIENCE_NANOS && awaitsReads(sent))) {
       shared.hurrySweeps();
       return null;
@@ -260,7 +261,14 @@ public final class SessionWrites {
             .filter(each -> each.id > touched.id())
             .map(each -> suspectsOf(each, tables))
             .toList();
-    return new Note.Recheck(toProbe(found, /* isUpToDate= */ true), false, later);
+    Function<Mark, Mark.Presence> presence =
+        mark -> isLogBehind ? Mark.Presence.UNKNOWN : reads.presenceOf(mark);
+    return new Note.Recheck(toProbe(found, presence), false, later);
+  }
+
+  /** When the client's bytes of a statement that is under way arrived. */
+  public long cameNanosOf(long id) {
+    return cameNanosOf(skipTo(id));
   }
 
   private long cameNanosOf(@Nullable Sent sent) {
@@ -325,7 +333,7 @@ public final class SessionWrites {
         List.copyOf(tables),
         targets,
         targets.stream().filter(spared::contains).toList(),
-        toProbe(found, /* isUpToDate= */ false),
+        toProbe(found, _ -> Mark.Presence.OPEN),
         partitions,
         sent.migrates && followsUnresolvedRead(sent),
         null);
@@ -393,11 +401,13 @@ public final class SessionWrites {
     return found;
   }
 
-  private List<StaleRows> toProbe(List<Cause> found, boolean isUpToDate) {
+  private List<StaleRows> toProbe(List<Cause> found, Function<Mark, Mark.Presence> presence) {
     Set<StaleRows> all = new LinkedHashSet<>();
     for (Cause cause : found) {
       List<StaleRows> rows =
-          cause.mark.toProbe(cause.mayVanish, isUpToDate, mayReadKeysOf.test(cause.mark.table()));
+          cause.mark.toProbe(
+              cause.mayVanish ? presence.apply(cause.mark) : Mark.Presence.KEPT,
+              mayReadKeysOf.test(cause.mark.table()));
       if (causes.size() < 16 * MAX_PROBED_ROWS) {
         rows.forEach(each -> causes.putIfAbsent(each.detail(), cause));
       }

@@ -155,6 +155,43 @@ class StaleSavesBesideMigrationsTest extends ShopTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE heir () INHERITS (many); INSERT INTO many VALUES (1, 1, 10)",
+        "INSERT INTO many SELECT n, 1, 10 FROM generate_series(1, 5000) n"
+      })
+  void aMissedRowThatComesBackUnnamedByTheLogIsNotDeleted(String comeback) throws Exception {
+    String read = "SELECT n FROM many WHERE id = 1";
+    try (Visit visit = shop.visit("INSERT INTO many VALUES (1, 1, 0)")) {
+      visit.readStaleInTransaction(read, "DELETE FROM many", Form.QUERIES);
+      shop.fronted.closeReads();
+      assertEquals("", visit.errorsOf(SAVE_LINES), "a write has the read judged");
+      visit.atHome(comeback);
+      visit.gate.releaseLog();
+      assertEquals(REFUSED, visit.errorsOf("DELETE FROM many WHERE id = 1", "COMMIT"));
+      assertEquals("10", visit.atHome(read));
+    }
+  }
+
+  @Test
+  void aMissedRowThatComesBackWhileItsDeleteWaitsIsNotDeleted() throws Exception {
+    String read = "SELECT n FROM many WHERE id = 1";
+    try (Visit visit = shop.visit("INSERT INTO many VALUES (1, 1, 0)")) {
+      visit.readStale(read, "DELETE FROM many");
+      shop.fronted.closeReads();
+      visit.atHome("BEGIN; LOCK many IN SHARE MODE");
+      FutureTask<String> error =
+          new FutureTask<>(() -> visit.errorsOf("DELETE FROM many WHERE id = 1"));
+      Thread.startVirtualThread(error);
+      visit.awaitBlocked();
+      visit.gate.holdLog();
+      visit.atHome("INSERT INTO many VALUES (1, 1, 10); COMMIT");
+      assertEquals(REFUSED, error.get());
+      assertEquals("10", visit.atHome(read));
+    }
+  }
+
   @Test
   void aRetryFreesATableThatHasLeftTheSite() throws Exception {
     try (Visit visit = shop.visit()) {
