@@ -7,10 +7,13 @@ import io.netty.util.concurrent.EventExecutor;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** The session has nothing left to resolve, so only the size of a turn holds the sweep back. */
 class ReadSweepTest {
+  private static final UUID HISTORY = new UUID(1, 1);
+
   private final List<Runnable> timers = new ArrayList<>();
   private final EventExecutor loop =
       (EventExecutor)
@@ -31,7 +34,7 @@ class ReadSweepTest {
       for (int i = 0; i < 2_000; i++) {
         nowNanos++;
         sweep.add(
-            session, new SiteRead(null, List.of(), null, null, 0, nowNanos, nowNanos, 0, false));
+            session, new SiteRead(null, List.of(), null, HISTORY, 0, nowNanos, nowNanos, 0, false));
       }
       assertEquals(1, timers.size());
       timers.removeFirst().run();
