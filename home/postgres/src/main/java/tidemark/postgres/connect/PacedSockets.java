@@ -26,7 +26,7 @@ public final class PacedSockets extends ProbedSockets {
   /** What the buffer holds beside the server. */
   private static final int LEAST_HELD_BYTES = 64 << 10;
 
-  private static final int MOST_HELD_BYTES = 1 << 20;
+  private static final int MOST_HELD_BYTES = 128 << 10;
 
   /**
    * The buffer lets so much cross in each millisecond of a calm round trip. That is five times what
@@ -37,7 +37,7 @@ public final class PacedSockets extends ProbedSockets {
   /** So much at a time needs no joining, and a pause would leave the buffer full. */
   private static final int JOINED_BYTES = LEAST_HELD_BYTES / 4;
 
-  /** For a round trip. From far away any size would limit the stream, so the kernel chooses. */
+  /** For a round trip. Beyond 2 ms a fixed size can starve the stream, so the kernel chooses. */
   private static OptionalInt bufferBytes(long tripNanos) {
     long bytes = Math.max(LEAST_HELD_BYTES, tripNanos * BYTES_PER_MILLI / Scheduler.MILLIS);
     return bytes <= MOST_HELD_BYTES ? OptionalInt.of((int) bytes) : OptionalInt.empty();
