@@ -9,7 +9,7 @@ pause, and a plain shortage that mattered more than all three.
 
 ## The least that it could take
 
-| Stage | Limit | Measured on quiet cores |
+| Stage | Limit | Measured in the two quietest runs |
 |---|---|---|
 | First read, layouts, first block | Three round trips, 0.45 s | 0.6 to 1.2 s |
 | 205 MB of rows, about a third of that on the link | 1.3 s, at the pace of 50 MB/s that the link reaches | All sent after 3 to 4 s |
@@ -22,11 +22,11 @@ the fifth second, and most failures were of that kind and not `53000`s.
 ## One compiler thread
 
 We printed each thread's time for each second. The rows were there after 4.4 s. But the optimizing compiler's one thread
-was fully busy from the second second to the eighteenth, while a third of the machine was idle, and a read cost the loops
+was fully busy from the second second to the eighteenth, while the machine had idle cores, and a read cost the loops
 170 µs where it later costs 65. The number of compilers had followed the number of loops, and each cache had two. It now
 follows the cores, from two to six.
 
-| One run each | Reads in seconds 5, 6, 7 | Worst p99 | Backlog gone | Failed |
+| One run each | Reads in seconds 5, 6, 7 | Worst p99 | Backlog gone | Failed, but for `40001` |
 |---|---|---|---|---|
 | Two compilers, with the queue and the sweep below | 15k, 19k, 31k | 5.4 s | After 18 s | 16,832 |
 | Six compilers alone | 25k, 43k, 51k | 4.1 s | After 13 s | 0 |
@@ -76,10 +76,36 @@ pools. After fifteen busy loops had shared its cores for 3 s, the backlog went i
 machine's noise is as large as that difference. A backlog lasts long only when little capacity is spare, as in a JVM that
 is still compiling.
 
+## On a starved host
+
+We then ran 92383274 in turn with itself less these four changes, and stopped one cache for 3 s in the eighteenth
+second. The host withheld so much time that **these runs give no figure for speed, and no fair comparison.** They show
+what fails when cores are short. The fourth and sixth runs were longer, for the two restarts below.
+
+| Build | Processor time withheld, s | Searches' rows there after, s | `53000` | Found no connection in 5 s |
+|---|---|---|---|---|
+| Without | 1,671 | 11.8 | 38 | 824,534 |
+| With | 1,048 | 11.3 | 0 | 618,545 |
+| Without | 810 | 11.3 | 529 | 578,389 |
+| With | 1,061 | 6.8 | 46 | 562,257 |
+| Without | 292 | 5.3 | 261 | 158,945 |
+| With | 379 | 4.7 | 0 | 0 |
+
+No answer was wrong. In the last run the pause failed nothing, and its backlog was gone 6 s after the cache woke. All
+three caches were then killed, and started on their disks. They refused nothing, and no read waited 5 s for a connection,
+but the p99 was still 1.8 s after 14 s.
+
+The fourth run's rolling restart began while the site still had its backlog. Its stops cut off 425 reads, and left 2,059
+writes in doubt. We think that the first cache was still busy when its 5 s for draining ended, but have no trace. With
+two caches, 4,000 reads a second and no backlog, a rolling restart failed no read, and its worst second had a p99 of 153 ms on busy cores.
+
 ## What is left
 
 - A host that withholds much of its processor time still makes statements fail, with any build.
-- In the first three seconds the site answers only 1,000 to 5,000 reads a second, with over 1,500 connections open.
+- In the first three seconds the site answers only 1,000 to 5,000 reads a second, with over 1,500 connections open. In
+  four of the six runs above, home rationed it from the first second, and took only 200 to 1,300 reads a second. Home
+  [finds its capacity](limits-that-follow-delay.md) from a thread that is late, and at that moment the thread's code is
+  not compiled yet. That is the next thing to try. We did not record it on a quiet host.
 - An owner could keep a neighbour's request until it has the block, which would save up to a second. In a large site such
   requests might fill a cache's window while others are ready, so it needs a run at that size.
 - **No design spares an empty site of full size.** Its 1.3 GB take 33 s at 40 MB/s, and its 240,000 reads a second would
