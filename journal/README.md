@@ -78,6 +78,7 @@ model, which had not written the code in question.
   transaction has read](lost-updates.md), [proving a write independent](proving-writes-independent.md) and [five stricter
   rules](refusing-more-after-a-stale-read.md)
 - [Asking PostgreSQL what a statement has changed](the-probe.md)
+- [A save in one round trip](one-trip-saves.md), which [whole pages beside a standby](whole-pages.md) called for
 - [One path for a commit](one-path-for-a-commit.md)
 - [Naming a row's first commit within a seal](first-commit-in-a-seal.md)
 - [Judging the check of stale saves by its rule](judging-stale-saves.md), and [closing the ways past
