@@ -32,3 +32,6 @@ read stale is missing.
   to name, so the earlier's stood in. The detail now comes from the later one.
 
 Only their seeds showed these two, and neither has a test of its own.
+
+Seed 278 of two clusters still fails. Its write starts 3.9 s after it was sent, amid four changes of the primary, and PostgreSQL then goes
+silent. That fits the known issue of a statement that is still running after 3.5 s, and we did not trace it further.
