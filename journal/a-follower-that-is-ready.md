@@ -57,8 +57,28 @@ A table of under 24 MB took no turns. It was left to the one worker that is kept
 
 PostgreSQL's counts of reads come two seconds late, so until then the smallest table goes first. The reads that failed were shed at 4.6 s, when the gateway's four seconds of grace for a new server had ended. A larger table would still meet that.
 
+## Measured
+
+These are three runs on a machine that ran only such clusters, each on its own cores. The figures are the seconds for which reads were slow, with failed reads in brackets. No answer was wrong. The column "before" is from [earlier runs](changing-the-leader.md#measured), and not from alternate ones.
+
+| | aim | before | now |
+|---|---|---|---|
+| 6,000 commits, 3,200 reads and 500 writes a second, on 8 cores: the leader is frozen | 1 | 13.3, 5.5, 9.0 (124) | 8.3, **13.5 (18,957)**, 6.9 |
+| Then its successor is killed | 0.5 | 2.8, 1.4, 0.9 | 0.9, 0.7, 1.6 |
+| 23,000, 16,000 and 16,000 commits on 2M rows, on 16 cores: frozen | 1 | | 9.1, 5.0, 1.9 |
+| Then killed | 0.5 | | 1.0, 0.7, 0.6 |
+| A failover without the slot, at 1,000 commits, on 8 cores | none fails | 0 to 2,056 failed | 2.4, 2.7, 2.9, and none failed |
+
+**The aims for the leader are missed, and one run failed far more reads than any of the earlier ones.** We do not know whether these changes made that likelier.
+
+The two rows of each pair differ in more than the signal. The freeze came first, so its successor had never led. After the kill, the lead probably went back to the first node, whose code was compiled.
+A node that had never led was following the stream 0.5 to 1 s after the freeze. But its seals then stayed 0.2 to 0.3 s behind for up to several seconds on 16 cores, and 0.4 to 1.3 s on 8. Beyond 1.2 s the waiting reads leave their site, which is how that run failed.
+So the steps that we shortened were the smaller part.
+
+**There is no figure for 30,000 commits a second.** With that rate from the start, neither the old build nor the new served the reads in their site, in three runs each, even before any fault. With the rate rising in steps, the runs above kept to the highest step at which the site stayed calm.
+
 ## What is left
 
-- A new leader's own code is still cold: the stream, the early changes and the seals. On full cores its seals stayed 200 ms behind for another 1.5 s.
+- A new leader's own code is still cold: the stream, the early changes and the seals. That is now the main cost. We would next profile those seconds, leave out the early changes while the stream is far behind, and let one seal take several heartbeats. Handing the lead round once while the load is light would compile the real code.
 - A killed process is noticed after 0.15 s, and a site learns of the new leader about 0.35 s after the death. With the way to the site, that is most of the 0.5 s.
 - Nothing was done for [a bulk update's other tables](behind-the-sender.md#what-is-left). One objection to reading the physical WAL is weaker than we thought: that reader need not run all the time. It could start at the slot's restart position when a large transaction is seen, since every unfinished transaction begins after that. The other two objections stand.

@@ -49,6 +49,8 @@ The application reads one small table 2,000 times a second and writes it 100 tim
 | 16,700 tables, in [an earlier run](catalog-by-parts.md#what-it-gains) | | 88% |
 | 16,700 tables, with all | 129 ms, and 1,050 ms for the first three tables | none, and none left the site |
 
+On eight quiet cores, three runs among 5,000 tables had a p99 of 68, 59 and 49 ms. For the first three new tables of each run, on cold code, it was 326, 342 and 231 ms. No read failed or left the site, and no answer was wrong.
+
 **The aim of 10 ms is missed, and the cost still grows with the catalog.** Among 16,700 tables, PostgreSQL takes about 70 ms of each reading and its look, for its passes over `pg_class` and `pg_type`. Home's remaining passes over the tables take about 50 ms for each catalog.
 The pool still builds its graph whole, and write replies wait up to 250 ms for that. Only its last step was trimmed. We did not time partitions or views again.
 
