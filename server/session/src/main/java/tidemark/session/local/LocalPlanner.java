@@ -114,7 +114,7 @@ final class LocalPlanner {
     boolean ends = statement instanceof Statement.Commit || statement instanceof Statement.Rollback;
     boolean isEmpty =
         statement instanceof Statement.Empty
-            && text.traits().statementEnds.isEmpty()
+            && text.traits().statementCount() == 0
             && !passage.isInTransaction();
     if (state.status == 'E' && !ends && !isEmpty) {
       throw because(FAILED);

@@ -164,7 +164,7 @@ public final class StandbyRoute {
     List<Text> run = textsUpToFirstRun(group);
     Traits first = run.size() == 1 ? run.getFirst().traits() : null;
     // A query's words may only look like a write, so its retry asks PostgreSQL.
-    if (first != null && first.writes && first.onlyMutates && first.statementEnds.size() == 1) {
+    if (first != null && first.writes && first.onlyMutates && first.statementCount() == 1) {
       return new SqlException("25006", "cannot write in a read-only transaction");
     }
     if (reason.is(SqlState.READ_REFUSED)) {

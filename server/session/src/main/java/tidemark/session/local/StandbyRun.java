@@ -80,7 +80,7 @@ final class StandbyRun {
     Traits traits = text.traits();
     return traits.onlyReads
         && traits.isData
-        && traits.statementEnds.size() == 1
+        && traits.statementCount() == 1
         && !traits.mayHideStatements
         && !traits.namesOurs
         && !traits.callsSetConfig
@@ -90,7 +90,7 @@ final class StandbyRun {
   /** A Query's statements, of which the site need not be able to parse every one. */
   List<Text> partsOf(Text query) {
     Traits traits = query.traits();
-    if (traits.statementEnds.size() <= 1
+    if (traits.statementCount() <= 1
         || traits.mayHideStatements
         || query.sql.length() > Shape.LONG_WEIGHT) {
       return List.of(query);
@@ -98,7 +98,7 @@ final class StandbyRun {
     return parts.computeIfAbsent(
         query,
         _ ->
-            IntStream.range(0, traits.statementEnds.size())
+            IntStream.range(0, traits.statementCount())
                 .mapToObj(i -> client.routing.texts.of(traits.statement(query.sql, i), null))
                 .toList());
   }

@@ -534,9 +534,7 @@ final class Outbound {
 
   /** An empty portal stands in for one whose rows the site has all sent. */
   private void handOverToBeClosed(Text query, State state) {
-    if (state.portals == null
-        || query.traits().isData
-        || query.traits().statementEnds.size() != 1) {
+    if (state.portals == null || query.traits().isData || query.traits().statementCount() != 1) {
       return;
     }
     try {

@@ -155,7 +155,9 @@ final class OwnSettings {
     }
     StringBuilder changed = new StringBuilder();
     int start = 0;
-    for (int end : (traits.tokenCalls.isEmpty() ? traits : Traits.of(sql)).statementEnds) {
+    Traits whole = traits.tokenCalls.isEmpty() ? traits : Traits.of(sql);
+    for (int i = 0; i < whole.statementCount(); i++) {
+      int end = whole.endOfStatement(i, sql);
       String statement = sql.substring(start, end);
       Traits part = Traits.of(statement);
       String update = before(part, state);

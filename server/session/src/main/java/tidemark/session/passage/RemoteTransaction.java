@@ -100,7 +100,7 @@ public final class RemoteTransaction {
     Traits traits = text.traits();
 
     try {
-      isFollowed = (traits.isData && traits.statementEnds.size() == 1) || follow(text, settings);
+      isFollowed = (traits.isData && traits.statementCount() == 1) || follow(text, settings);
     } catch (SqlException _) {
       isFollowed = false;
     }

@@ -214,7 +214,7 @@ final class SaveCheck {
 
   /** Those that a lone query had if the site has run it, or has kept PostgreSQL's answer to it. */
   private static List<Object> questionsOf(Asked asked, List<SentStatement> sent) {
-    if (asked.text().traits().statementEnds.size() > 1) {
+    if (asked.text().traits().statementCount() > 1) {
       return List.of();
     }
     Call call = sent.isEmpty() ? null : sent.getFirst().asCall();

@@ -74,11 +74,11 @@ record SentStatement(
   /** Leaves out the statements that only steer the transaction, which the grammar may not know. */
   private static List<Parsed> parse(Text text, @Nullable RoutedStatement prepared) {
     Traits traits = text.traits();
-    if (prepared != null || traits.statementEnds.size() == 1 || traits.mayHideStatements) {
+    if (prepared != null || traits.statementCount() == 1 || traits.mayHideStatements) {
       return SentWrites.statementsOf(text, prepared == null ? null : prepared.types());
     }
     List<Parsed> all = new ArrayList<>();
-    for (int i = 0; i < traits.statementEnds.size(); i++) {
+    for (int i = 0; i < traits.statementCount(); i++) {
       Text part = new Text(traits.statement(text.sql, i), null);
       if (!part.traits().isInert || CHANGES_PATH.matcher(part.sql).find()) {
         all.addAll(SentWrites.statementsOf(part, null));

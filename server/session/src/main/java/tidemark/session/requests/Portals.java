@@ -102,7 +102,7 @@ public record Portals(String name, Portal portal, @Nullable Portals earlier) {
       return text != null && (text.traits().rollsBack || text.traits().commits) ? null : left;
     }
     Traits traits = text.traits();
-    for (int i = 0; i < traits.statementEnds.size() && left != null; i++) {
+    for (int i = 0; i < traits.statementCount() && left != null; i++) {
       left = afterStatement(left, traits.statement(text.sql, i));
     }
     return traits.endsTransaction || traits.commits || traits.mayHideStatements ? null : left;

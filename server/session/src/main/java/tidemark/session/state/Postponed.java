@@ -58,7 +58,7 @@ public record Postponed(
   public Postponed after(Text text) {
     if (savepoints.isEmpty()) {
       return this;
-    } else if (text.traits().statementEnds.size() != 1 || text.traits().mayHideStatements) {
+    } else if (text.traits().statementCount() != 1 || text.traits().mayHideStatements) {
       return NOTHING;
     } else if (text.traits().isData) {
       return this;

@@ -154,7 +154,7 @@ public final class Text {
       return parse(text);
     }
     List<String> parts =
-        IntStream.range(0, traits().statementEnds.size())
+        IntStream.range(0, traits().statementCount())
             .mapToObj(i -> FramedMessage.toText(traits().statement(sql, i)))
             .toList();
     List<@Nullable Phrase> found = new ArrayList<>();

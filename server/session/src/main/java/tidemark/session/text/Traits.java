@@ -165,7 +165,7 @@ public final class Traits {
    * statement which differ only in their literals have the same traits. Empty if it defines a
    * routine or rule, which holds statements.
    */
-  public final List<Integer> statementEnds = new ArrayList<>(1);
+  private final List<Integer> statementEnds = new ArrayList<>(1);
 
   private final List<Integer> statementStarts = new ArrayList<>(1);
 
@@ -231,7 +231,7 @@ public final class Traits {
 
   /** One of the statements of the text that was read, without its semicolon. */
   public String statement(String sql, int index) {
-    int end = Math.min(sql.length(), Limits.STATEMENT_CHARS) - statementEnds.get(index);
+    int end = endOfStatement(index, sql);
     return sql.substring(statementStarts.get(index), sql.charAt(end - 1) == ';' ? end - 1 : end);
   }
 
@@ -242,6 +242,16 @@ public final class Traits {
   /** Whether a transaction is open afterwards, if all goes well. */
   public boolean leavesOpen(boolean isOpen) {
     return opensTransaction == null ? isOpen : opensTransaction;
+  }
+
+  /** 0 if it defines a routine or rule, which holds statements. */
+  public int statementCount() {
+    return statementEnds.size();
+  }
+
+  /** Where a statement ends in a text that has these traits. */
+  public int endOfStatement(int index, String sql) {
+    return Math.min(sql.length(), Limits.STATEMENT_CHARS) - statementEnds.get(index);
   }
 
   /**
