@@ -117,7 +117,7 @@ class ArchitectureTest {
     "builtin.database, core sql log results origin net store",
     "builtin.session, core sql log results origin net passthrough session",
     "frontend, core sql log results origin net passthrough session builtin.session",
-    "node, core sql log results origin net protocol transport feed home store postgres rows disk cache standby session builtin frontend forward pgclient gateway",
+    "node, core sql log results origin net protocol transport feed passthrough home store postgres rows disk cache standby session builtin frontend forward pgclient gateway",
     "cli, core sql log results origin net protocol transport feed passthrough home store postgres rows disk cache standby session builtin frontend forward pgclient gateway node bench check"
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String below) {
