@@ -28,6 +28,7 @@ model, which had not written the code in question.
 - [Finding the home nodes, and replacing one](finding-home-nodes.md)
 - [Full size in front of PostgreSQL](full-size-in-front.md)
 - [Surviving failures at full size](surviving-full-size.md)
+- [The brief's whole load](the-brief-s-whole-load.md): five busy sites, and where the time goes
 - [Backlogs under heavy writing](backlogs.md)
 - [Sorting the first copy](first-copy.md)
 - [References in secondary indexes](references.md)
