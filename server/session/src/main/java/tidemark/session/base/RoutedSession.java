@@ -20,6 +20,9 @@ public abstract class RoutedSession extends ClientSession<WaitingMessage> {
 
   private static final long POLL_NANOS = 2 * Scheduler.MILLIS;
 
+  /** Query, Execute and FunctionCall. */
+  private static final String RUNNING_TYPES = "QEF";
+
   public final Routing routing;
   public final LoginShare admission;
   public final SessionReads reads;
@@ -42,6 +45,21 @@ public abstract class RoutedSession extends ClientSession<WaitingMessage> {
     loginNanos = routing.nowNanos();
     reads =
         new SessionReads(routing.sweep, admission.login().user(), () -> state.transactionsEnded);
+    reads.keepMarksFor(this::oldestQueuedNanos);
+  }
+
+  /** When the first statement came that has yet to be answered here or sent home. */
+  private long oldestQueuedNanos() {
+    for (WaitingMessage request : inbox.requests()) {
+      if (RUNNING_TYPES.indexOf(request.type) >= 0) {
+        return request.cameNanos;
+      }
+    }
+    return uncutCameNanos();
+  }
+
+  private long uncutCameNanos() {
+    return leftOverNanos != null ? leftOverNanos : routing.nowNanos();
   }
 
   protected final void beginTry(long nowNanos) {
@@ -66,8 +84,8 @@ public abstract class RoutedSession extends ClientSession<WaitingMessage> {
         known != null
             ? WaitingMessage.ofQuery(message, known)
             : new WaitingMessage(message, routing.texts);
-    if ("QEF".indexOf(waiting.type) >= 0) {
-      waiting.cameNanos = leftOverNanos != null ? leftOverNanos : routing.nowNanos();
+    if (RUNNING_TYPES.indexOf(waiting.type) >= 0) {
+      waiting.cameNanos = uncutCameNanos();
     }
     return waiting;
   }

@@ -1,6 +1,7 @@
 package tidemark.session.saves;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -45,6 +46,7 @@ public final class SessionReads {
   final String role;
   private final LongSupplier transaction;
   private final ArrayDeque<SiteRead> unresolved = new ArrayDeque<>();
+  private final List<LongSupplier> backlogs = new ArrayList<>(2);
 
   /** The latest reads. They are held against a mark only when a write may hit it. */
   private final ArrayDeque<Reread> rereads = new ArrayDeque<>();
@@ -74,6 +76,28 @@ public final class SessionReads {
     this.sweep = sweep;
     this.role = role;
     this.transaction = transaction;
+  }
+
+  /**
+   * Names a place where the session's statements wait to be judged.
+   *
+   * @param oldestCameNanos gives when the first of them came, or the present if there is none
+   */
+  public void keepMarksFor(LongSupplier oldestCameNanos) {
+    backlogs.add(oldestCameNanos);
+  }
+
+  /**
+   * A write is judged by the marks that held when it came. Those that came before this time have
+   * all been judged, so a mark may be forgotten only if it had ended by then.
+   */
+  private long judgedBeforeNanos(long nowNanos) {
+    long oldest = nowNanos;
+    for (LongSupplier backlog : isClosed ? List.<LongSupplier>of() : backlogs) {
+      long cameNanos = backlog.getAsLong();
+      oldest = cameNanos - oldest < 0 ? cameNanos : oldest;
+    }
+    return oldest;
   }
 
   public long heldBytes() {
@@ -191,7 +215,7 @@ public final class SessionReads {
   /** Spares a session that keeps asking the same from piling up marks. */
   private void endRepeated(SiteRead read) {
     Map<Mark.Subject, Mark> earlier = markCount == 0 ? null : marks.get(read.extent().question());
-    if (earlier != null) {
+    if (earlier != null && read.answeredNanos() - judgedBeforeNanos(sweep.nowNanos()) <= 0) {
       remove(
           earlier,
           mark ->
@@ -228,7 +252,7 @@ public final class SessionReads {
   }
 
   private void widenMarks() {
-    List<Mark> all = marksAt(sweep.nowNanos()).toList();
+    List<Mark> all = marksAt(judgedBeforeNanos(sweep.nowNanos())).toList();
     marks.clear();
     markCount = 0;
     all.stream()
@@ -244,16 +268,19 @@ public final class SessionReads {
 
   /** Drops what no longer matters. Gives whether nothing is left. */
   boolean expire(long nowNanos) {
-    marks.values().forEach(some -> remove(some, mark -> isExpired(mark, nowNanos)));
+    long judgedNanos = judgedBeforeNanos(nowNanos);
+    marks.values().forEach(some -> remove(some, mark -> isExpired(mark, judgedNanos)));
     marks.values().removeIf(Map::isEmpty);
     while (!unresolved.isEmpty()
         && isExpired(
-            unresolved.element().answeredNanos(), unresolved.element().transaction(), nowNanos)) {
+            unresolved.element().answeredNanos(),
+            unresolved.element().transaction(),
+            judgedNanos)) {
       unresolved.remove();
     }
     long keptNanos =
         markCount == 0 ? SharedReads.WINDOW_NANOS + Read.MAX_STALENESS_NANOS : STALE_NANOS;
-    while (!rereads.isEmpty() && nowNanos - rereads.element().answeredNanos() > keptNanos) {
+    while (!rereads.isEmpty() && judgedNanos - rereads.element().answeredNanos() > keptNanos) {
       rereads.remove();
     }
     isHeld = markCount > 0 || !unresolved.isEmpty() || !rereads.isEmpty();

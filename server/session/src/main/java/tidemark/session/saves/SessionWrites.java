@@ -88,6 +88,7 @@ public final class SessionWrites {
     this.mayReadKeysOf = mayReadKeysOf;
     shared = reads.sweep.shared;
     others = new OtherSessions(reads);
+    reads.keepMarksFor(() -> cameNanosOf(underWay.peek()));
   }
 
   /**

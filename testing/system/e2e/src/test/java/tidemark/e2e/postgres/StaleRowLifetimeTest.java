@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -363,6 +364,69 @@ class StaleRowLifetimeTest extends ShopTest {
             whole.toString());
         assertEquals("", visit.errorsOf("ROLLBACK", ROW, SAVE), "a retry that waits for its read");
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {REMOVE, "UPDATE cart SET total = 1 WHERE owner = 'o1'", SAVE})
+  void aRepeatThatIsJudgedWhileAWriteIsUnderWayFreesNothingForThatWrite(String write)
+      throws Exception {
+    try (Visit visit = shop.visit()) {
+      readStaleAndCatchUp(visit);
+      visit.far.send(RawClient.query(ROW), RawClient.query(write));
+      assertEquals("", firstErrorIn(visit.far.until("Z")));
+      assertEquals(REFUSED, firstErrorIn(visit.far.until("Z")));
+      assertEquals("10", visit.atHome(TOTAL));
+      assertEquals("", visit.errorsOf(ROW, write), "a retry that waits for its read");
+    }
+  }
+
+  @Test
+  void norDoesOneThatIsJudgedWhileTheWriteWaitsItsTurn() throws Exception {
+    try (Visit visit = shop.visit()) {
+      readStaleAndCatchUp(visit);
+      visit.atHome("BEGIN; " + LINES + " FOR UPDATE");
+      // The site keeps back this SHOW, and all behind it, until the lock has been granted.
+      visit.far.send(
+          Stream.of(ROW, LINES + " FOR UPDATE", "SHOW tidemark.token", REMOVE)
+              .map(RawClient::query)
+              .toArray(FramedMessage[]::new));
+      visit.awaitBlocked();
+      shop.fronted.closeReads();
+      visit.atHome("COMMIT");
+      for (int ahead = 0; ahead < 3; ahead++) {
+        assertEquals("", firstErrorIn(visit.far.until("Z")));
+      }
+      assertEquals(REFUSED, firstErrorIn(visit.far.until("Z")));
+      assertEquals("10", visit.atHome(TOTAL));
+    }
+  }
+
+  /** The row is marked, and the site will answer the same read rightly from its own memory. */
+  private static void readStaleAndCatchUp(Visit visit) throws Exception {
+    visit.readStale(ROW, ADD);
+    visit.cache(Form.QUERIES, List.of(ROW));
+    Visit.handToken(visit.far, visit.gate.releaseLog());
+  }
+
+  @Test
+  void aRowStaysStaleForAWriteThatWaitsForALockBeyondTheTenSeconds() throws Exception {
+    try (Visit visit = shop.visit()) {
+      RawClient clock = visit.connect();
+      visit.cache(Form.QUERIES, List.of(TOTAL, LINES));
+      visit.commitUnseen(ADD + "; UPDATE cart_line SET total = 7");
+      assertEquals("0", valuesIn(visit.far.run(TOTAL)));
+      assertEquals("", errorsOf(clock, LINES));
+      visit.gate.releaseLog();
+      visit.atHome("BEGIN; LOCK cart IN SHARE MODE");
+      visit.far.send(RawClient.query(REMOVE));
+      visit.awaitBlocked();
+      String saveLines = "UPDATE cart_line SET total = 1";
+      Eventually.expect("a later read to expire", () -> errorsOf(clock, saveLines).isEmpty());
+      // The site lets go of expired reads once a second.
+      visit.atHome("SELECT pg_sleep(1.5); COMMIT");
+      assertEquals(REFUSED, firstErrorIn(visit.far.until("Z")));
+      assertEquals("10", visit.atHome(TOTAL));
     }
   }
 
