@@ -34,6 +34,7 @@ among [the known issues](../docs/known-issues.md).
 - [`status` said that nothing was wrong while a certificate had expired](bug-status-and-an-expired-certificate.md)
 - [A `COPY` with one row in each message filled the cache, and was closed](bug-copy-of-short-messages.md)
 - [A `REPEATABLE READ` transaction did not keep its snapshot](bug-snapshot-in-site.md)
+- [A `TRUNCATE` of a detached partition removed a stale row](bug-truncate-of-a-detached-partition.md)
 - [A bare WAL position read stale after a restore](bug-bare-position.md)
 - [A batch that waited for a row outlived its session](bug-batch-outlived-its-session.md)
 - [A batch undid a commit after its `40001` and a read of something else](bug-batch-that-read-something-else.md)
@@ -69,6 +70,7 @@ among [the known issues](../docs/known-issues.md).
 - [A copy replaced a running primary whose slot had been dropped](bug-copy-beside-a-primary-without-its-slot.md)
 - [A copy that ran as a primary took over with no promotion](bug-copy-took-over.md)
 - [A COPY's early tag, and a timeout's code](bug-replies-of-a-copy-and-a-timeout.md)
+- [A stale row was forgotten while its write was still under way](bug-mark-forgotten-under-a-write.md)
 - [A write's rows and tags came before its commit](bug-replies-before-their-commit.md)
 - [A custom setting became empty where it should have been reset](bug-custom-setting-reset-to-empty.md)
 - [A cut inside a pipeline lost a confirmed setting or lock in silence](bug-state-lost-inside-a-pipeline.md)

@@ -1,7 +1,6 @@
 package tidemark.gateway.probe;
 
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -89,11 +88,11 @@ public final class Counters {
   /** The partitions that a site's reads found in these tables, and that are there no longer. */
   private final Map<Long, Set<Long>> detached = new HashMap<>(0);
 
-  /** Those of them that this transaction has written to. */
-  private final Set<Long> writtenOutside = new HashSet<>(0);
+  /** The relations whose files differ from those of the earlier reading. */
+  private final Set<Long> newFiles = new HashSet<>(0);
 
-  /** The relations whose new file this transaction has made. */
-  private final Set<Long> refiled = new HashSet<>(0);
+  /** The modes in which this transaction has locked the relations of those two kinds. */
+  private final Map<Long, Set<String>> locks = new HashMap<>(0);
 
   private long position;
   private boolean isCounting = true;
@@ -146,8 +145,7 @@ public final class Counters {
    * @param partitions those that the tables had when the site read them
    */
   public @Nullable String locksSql(Counters earlier, Map<Long, Set<Long>> partitions) {
-    Set<Long> newFiles = new TreeSet<>();
-    Set<Long> allDetached = new TreeSet<>();
+    Set<Long> relations = new TreeSet<>();
     tables.forEach(
         (table, parts) -> {
           earlier
@@ -161,22 +159,41 @@ public final class Counters {
           for (long part : partitions.getOrDefault(table, Set.of())) {
             if (!parts.containsKey(part)) {
               detached.computeIfAbsent(table, _ -> new HashSet<>()).add(part);
-              allDetached.add(part);
+              relations.add(part);
             }
           }
         });
-    return newFiles.isEmpty() && allDetached.isEmpty()
+    relations.addAll(newFiles);
+    return relations.isEmpty()
         ? null
         : """
         SELECT relation, mode FROM pg_catalog.pg_lock_status()
         WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() AND locktype OPERATOR(pg_catalog.=) 'relation'
-          AND (relation OPERATOR(pg_catalog.=) ANY ('%s'::pg_catalog.oid[]) AND mode OPERATOR(pg_catalog.=) 'AccessExclusiveLock'
-            OR relation OPERATOR(pg_catalog.=) ANY ('%s'::pg_catalog.oid[]) AND mode OPERATOR(pg_catalog.=) 'RowExclusiveLock')"""
-            .formatted(arrayOf(newFiles), arrayOf(allDetached));
+          AND relation OPERATOR(pg_catalog.=) ANY ('%s'::pg_catalog.oid[])"""
+            .formatted(arrayOf(relations));
   }
 
   public void onLocked(List<@Nullable String> row) {
-    ("RowExclusiveLock".equals(row.get(1)) ? writtenOutside : refiled).add(number(row, 0));
+    locks
+        .computeIfAbsent(number(row, 0), _ -> new HashSet<>())
+        .add(Objects.requireNonNull(row.get(1)));
+  }
+
+  private boolean holds(long relation, String mode) {
+    return locks.getOrDefault(relation, Set.of()).contains(mode);
+  }
+
+  private boolean hasRefiled(long part) {
+    return newFiles.contains(part) && holds(part, "AccessExclusiveLock");
+  }
+
+  /**
+   * No reading has a detached partition's file. But a {@code TRUNCATE} or a rewrite ends by
+   * building its indexes, under a {@code ShareLock} that a {@code DETACH} or {@code DROP} lacks.
+   */
+  private boolean hasWrittenTo(long detachedPart) {
+    return holds(detachedPart, "RowExclusiveLock")
+        || (holds(detachedPart, "AccessExclusiveLock") && holds(detachedPart, "ShareLock"));
   }
 
   private Map<Long, Count> partsOf(long table) {
@@ -200,9 +217,9 @@ public final class Counters {
       updated += now.getValue().updated - then.updated;
       deleted += now.getValue().deleted - then.deleted;
     }
-    boolean isRefiled = !Collections.disjoint(before.keySet(), refiled);
+    boolean isRefiled = before.keySet().stream().anyMatch(this::hasRefiled);
     boolean isOutside =
-        !Collections.disjoint(detached.getOrDefault(table, Set.of()), writtenOutside);
+        detached.getOrDefault(table, Set.of()).stream().anyMatch(this::hasWrittenTo);
     return new Change(
         inserted,
         updated,

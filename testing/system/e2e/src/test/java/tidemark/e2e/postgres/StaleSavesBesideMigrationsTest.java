@@ -417,7 +417,8 @@ class StaleSavesBesideMigrationsTest extends ShopTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"UPDATE low SET total = 1", "DELETE FROM low WHERE id = 1"})
+  @ValueSource(
+      strings = {"UPDATE low SET total = 1", "DELETE FROM low WHERE id = 1", "TRUNCATE low"})
   void aRowStaysStaleInAPartitionThatIsDetachedUnknownToTheSite(String write) throws Exception {
     try (Visit visit = shop.visit()) {
       visit.readStale("SELECT * FROM shelf", "UPDATE shelf SET total = 10");
@@ -425,6 +426,16 @@ class StaleSavesBesideMigrationsTest extends ShopTest {
       assertEquals(REFUSED, visit.aheadOfLog(() -> visit.errorsOf(write)));
       assertEquals("10", visit.atHome("SELECT total FROM low"));
       assertEquals("", visit.errorsOf(SAVE_LINES), "another table");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"LOCK low", "CREATE INDEX ON low (total)"})
+  void aLockOnADetachedPartitionIsNoWriteToIt(String lock) throws Exception {
+    try (Visit visit = shop.visit()) {
+      visit.readStale("SELECT * FROM shelf", "UPDATE shelf SET total = 10");
+      visit.atHome("ALTER TABLE shelf DETACH PARTITION low");
+      assertEquals("", visit.errorsOf("BEGIN", lock, SAVE_LINES, "COMMIT"));
     }
   }
 
