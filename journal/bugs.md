@@ -70,6 +70,7 @@ among [the known issues](../docs/known-issues.md).
 - [A copy replaced a running primary whose slot had been dropped](bug-copy-beside-a-primary-without-its-slot.md)
 - [A copy that ran as a primary took over with no promotion](bug-copy-took-over.md)
 - [A COPY's early tag, and a timeout's code](bug-replies-of-a-copy-and-a-timeout.md)
+- [A repeated poll, a save through a partition and an upsert can undo a commit (open)](bug-three-saves-past-the-rule.md)
 - [A stale row was forgotten while its write was still under way](bug-mark-forgotten-under-a-write.md)
 - [A write's rows and tags came before its commit](bug-replies-before-their-commit.md)
 - [A custom setting became empty where it should have been reset](bug-custom-setting-reset-to-empty.md)

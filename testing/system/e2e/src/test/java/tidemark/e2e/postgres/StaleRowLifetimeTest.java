@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.testkit.KnownBug;
 
 /** For how long a row stays stale for its connection, and which reads end that. */
 class StaleRowLifetimeTest extends ShopTest {
@@ -276,6 +277,17 @@ class StaleRowLifetimeTest extends ShopTest {
           "", visit.errorsOf("UPDATE cart SET total = 1 WHERE owner = 'o2'"), "another row");
       assertEquals(
           "", visit.errorsOf("BEGIN", ROW + " FOR UPDATE", SAVE, "COMMIT"), "a retry that locks");
+    }
+  }
+
+  @KnownBug(failsWith = "the save of the row that has left")
+  void norDoesOneThatHadMissedThousandsOfRows() throws Exception {
+    String poll = "SELECT id, n FROM many WHERE n = 0 ORDER BY id";
+    try (Visit visit = shop.visit(many(3_000, 0))) {
+      visit.readStale(poll, "UPDATE many SET n = 10");
+      visit.readFresh(poll);
+      assertEquals(
+          REFUSED, visit.errorsOf(SAVE_ONE_OF_MANY + 1), "the save of the row that has left");
     }
   }
 

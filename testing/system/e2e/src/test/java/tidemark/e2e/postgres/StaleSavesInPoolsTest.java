@@ -5,12 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidemark.e2e.postgres.RawClient.valuesIn;
 import static tidemark.e2e.postgres.Shop.ADD;
+import static tidemark.e2e.postgres.Shop.ADD_ROW;
 import static tidemark.e2e.postgres.Shop.KEPT;
 import static tidemark.e2e.postgres.Shop.RAISE;
 import static tidemark.e2e.postgres.Shop.ROW;
 import static tidemark.e2e.postgres.Shop.ROWS;
 import static tidemark.e2e.postgres.Shop.SAVE;
 import static tidemark.e2e.postgres.Shop.TOTAL;
+import static tidemark.e2e.postgres.Shop.UPSERT;
 import static tidemark.e2e.postgres.Visit.errorsOf;
 import static tidemark.e2e.postgres.Visit.firstErrorIn;
 import static tidemark.e2e.postgres.Visit.isCached;
@@ -25,9 +27,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
+import tidemark.testkit.KnownBug;
 
 /** Whose reads a write answers for, and which commits a read has not missed. */
 class StaleSavesInPoolsTest extends ShopTest {
+  private static final String NEW_TOTAL = "SELECT total FROM cart WHERE id = 9";
   private static final String SAVE_AGAIN = "UPDATE cart SET total = 2 WHERE id = 1";
 
   @Override
@@ -123,6 +127,15 @@ class StaleSavesInPoolsTest extends ShopTest {
     }
   }
 
+  @KnownBug(failsWith = "the upsert of the new row")
+  void anUpsertOnAnotherConnectionDoesNotReplaceARowThatTheReadLacked() throws Exception {
+    try (Visit visit = shop.visit()) {
+      RawClient mate = visit.connect();
+      visit.readStale(NEW_TOTAL, ADD_ROW);
+      assertEquals(REFUSED, errorsOf(mate, UPSERT.formatted(9, "1")), "the upsert of the new row");
+    }
+  }
+
   @Test
   void theSameSaveOnAnotherConnectionIsRefusedAgainUntilThatReadsTheRow() throws Exception {
     try (Visit visit = shop.visit()) {
@@ -132,6 +145,18 @@ class StaleSavesInPoolsTest extends ShopTest {
       assertEquals(REFUSED, errorsOf(mate, SAVE));
       assertEquals("10", valuesIn(mate.run(TOTAL)));
       assertEquals("", errorsOf(mate, SAVE));
+    }
+  }
+
+  @KnownBug(failsWith = "the save through the partition")
+  void anotherConnectionIsRefusedThoughItNamesThePartition() throws Exception {
+    try (Visit visit = shop.visit()) {
+      RawClient mate = visit.connect();
+      visit.readStale("SELECT total FROM shelf WHERE id = 1", "UPDATE shelf SET total = 10");
+      assertEquals(
+          REFUSED,
+          errorsOf(mate, "UPDATE low SET total = 1 WHERE id = 1"),
+          "the save through the partition");
     }
   }
 
