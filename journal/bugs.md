@@ -538,3 +538,4 @@ among [the known issues](../docs/known-issues.md).
 - [Writes were refused on one gateway while the others' queues moved](bug-writes-starved-on-one-gateway.md)
 - [Awaited transactions held up other writes](bug-awaited-transactions-held-up-others.md)
 - [A read passed its own write to a new partition](bug-early-pass-of-unpublished-partition.md)
+- [A Query that showed the token ended its session](bug-end-of-a-statement.md)

@@ -33,7 +33,7 @@ site does for all.
 own, and between nodes a timestamp travels with an epoch.
 
 **What it gains by itself.** In the simulator, the save of an unchanged row takes under 1.1 round trips, in every form of
-statement and on either connection. It took two before. We have yet to time it on real processes, and to measure what the
+statement and on either connection. It took two before. Real processes [agree](whole-pages.md). We have yet to measure what the
 stamps cost a busy home node.
 
 **What is left.** A `DELETE`, an upsert, an insert after a read that found nothing, and an update of a row that has just

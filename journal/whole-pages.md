@@ -60,7 +60,10 @@ The admin reads inside a transaction, which the router sends to the primary. `be
 - **The views' p99 was worse than the standby's in `bench pages`,** and better in the applications. Five young JVMs shared
   the three cores, so this needs a quiet machine: `bench/scripts/compare pages`.
 
-We have not timed these pages again since saves took one trip, nor run that script.
+We ran that script once after saves took one trip, 80 ms from home, on 17 cores beside other work. An edit took 88 to 89 ms at the
+median with either pool. None of the reads took a round trip, and no page missed its edit on its own cache. The views' p99 was
+3.2 and 4.1 ms, against the standby's 1.6 and 1.7. The script does not delay the standby's writers, so every page of theirs missed its edit,
+and that figure says nothing about a real standby.
 
 ## The highest rate, with all writes at the site
 
