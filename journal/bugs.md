@@ -539,3 +539,4 @@ among [the known issues](../docs/known-issues.md).
 - [Awaited transactions held up other writes](bug-awaited-transactions-held-up-others.md)
 - [A read passed its own write to a new partition](bug-early-pass-of-unpublished-partition.md)
 - [A Query that showed the token ended its session](bug-end-of-a-statement.md)
+- [A strong read was answered just after home was paused](bug-pause-that-had-not-begun.md)

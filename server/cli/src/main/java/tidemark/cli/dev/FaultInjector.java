@@ -42,7 +42,7 @@ final class FaultInjector {
         node(target).signal("TERM");
         node(target).awaitExit();
       }
-      case "pause" -> node(target).signal("STOP");
+      case "pause" -> node(target).pause();
       case "resume" -> {
         node(target).signal("CONT");
         node(target).awaitFaults();

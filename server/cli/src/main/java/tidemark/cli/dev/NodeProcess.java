@@ -136,6 +136,14 @@ final class NodeProcess {
     }
   }
 
+  /** The other threads run on until the one that got the signal has had a core. */
+  void pause() throws IOException, InterruptedException {
+    signal("STOP");
+    if (!Waiting.until(FAULT_TIMEOUT, () -> !isAlive() || entry().isPaused())) {
+      throw new UserError("%s has not paused; see %s", place.name, place.log);
+    }
+  }
+
   /** Sends a signal, by its name without {@code SIG}, to a live node. */
   void signal(String signal) throws IOException, InterruptedException {
     signalAll(signal, List.of(requireAlive().process.pid()));

@@ -129,7 +129,8 @@ class StaleRowsTest extends ShopTest {
       visit.warm(roles.get(form), token, form.ofReads(), List.of(story.read));
       clients.put(form, visit.connect(roles.get(form)));
     }
-    List<String> old = visit.rowsAtHome(story.read);
+    // The site breaks ties by key, and PostgreSQL by the places that a vacuum has freed.
+    List<String> old = visit.rowsAtHome(story.read + (story.read.equals(BY_TOTAL) ? ", id" : ""));
     visit.commitUnseen(story.change);
     for (Form form : roles.keySet()) {
       List<String> replies = form.ofReads().send(clients.get(form), List.of("BEGIN", story.read));
