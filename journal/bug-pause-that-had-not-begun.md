@@ -11,3 +11,6 @@ answered without a proof, and that is a bug in the cache.
 
 The same run met a test's own fault. `StaleRowsTest` compared the site's order for `ORDER BY total` with PostgreSQL's while all totals were equal.
 It now asks PostgreSQL to break the ties by key, and still tells the stale order from the fresh one.
+
+**A third failure of that run is unexplained.** In `StalledProbeTest`, the second write to a new cluster never came to wait for its row's lock. The
+test does not show what its client was told, so we cannot tell a refusal from a hang. It did not happen on 80 more clusters, twelve at a time.
